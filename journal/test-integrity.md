@@ -119,7 +119,7 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 0d4decd0 | `retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore` has six more rows and two more assertions | Stricter; judged by reading, by a model that wrote none of it. The four former rows are unchanged. The `restore_failed` row and those with an untried host answer both objections to c97bc77b. The `disk_full` and `write_denied` rows of c97bc77b still require [a wrong placement](bugs/rollback-retry-avoids-recovered-host.md) if the failed host has recovered. |
 | 0d4decd0 | `retries_of_a_resume_cycle_through_the_hosts_that_can_save` requires that a `disk_full` host is never tried beside four healthy ones that fail, and has two rows without a healthy host | **Not as strict**; judged by a model that wrote none of it, by reading and on real processes. The former row was not wrong: the fixture's healthy hosts fail in all four requests, and it required only that any retry within a pair reach the fifth host. The reversed row requires an open bug, and the new rows do not cover mixed health. The former check survives, for a rollback, as the expected failure `data/faulty_hosts_precede_low_space_host`, which passes on c97bc77b. The journal records that cost, but [three healthy hosts suffice](bugs/retries-repeat-failed-unhealthy-host.md). **Since restored** with the fix of that bug: the test has its three former rows and the two new ones, and the case passes. |
 | 270b1e8a | `expired_host_delays_the_save_of_a_surviving_vm_by_the_suspect_timeout` replaces `surviving_vm_is_saved_without_a_client_once_no_host_is_expired` | As strict on the changed wait, but it dropped the check that the wait ends once no host is expired; judged by reading, by a model that wrote none of it. That check is back under its former name, as that model proposed. |
-| 29ce3203 | `check` counts an ambiguous answer with its lowest possible `rollback_count` | Stricter overall, but **not on every history**; judged by reading, by a model that wrote none of it. Such an answer can create a saved position at a higher count, and `mark_saved` then discards a checkpoint that completes late at a lower one, which hides its `saved_write_lost`. Unambiguous answers had that gap before. Open, without a test. Untried: keep the highest `write_sequence` for each count. |
+| 29ce3203 | `check` counts an ambiguous answer with its lowest possible `rollback_count` | Stricter overall, but **not on every history**; judged by reading, by a model that wrote none of it. Such an answer can create a saved position at a higher count, and `mark_saved` then discards a checkpoint that completes late at a lower one, which hides its `saved_write_lost`. Unambiguous answers had that gap before. Closed since: `mark_saved` keeps the highest `write_sequence` for each count, and also checks the rollbacks that were replayed before the checkpoint completed (`checkpoint_that_completes_after_one_of_a_later_rollback_saves_its_writes`). |
 | Not kept | `load/starved_cluster_stays_safe` would have accepted a client's timeout during the start, which failed it once at a load average of 270 | Less strict, judged a model that wrote none of it: a node's crash could show as that timeout. The case is unchanged. |
 | 46626acb, cf048861 | `e2b/memory_pressure_kills_agent` has no timeout of 40 s on its command, and runs on one core | As strict for its bug; judged by a model that wrote none of it. The workload and the checks are unchanged. With the agent of 9804ebf (dynamically linked, under the init and the host of cf048861) the kernel kills the agent, and the case fails in 3 of 3 runs. It also fails in one run with the present agent's `oom_score_adj` reset to 0. cf048861 passes 2 of 2. It no longer notices a stall of over 40 s that ends within the case's 180 s, which was a setup error and no check. |
 | f8aca5b2 | `list_omits_session` excuses a deleted record after its retention, if a fault overlaps; `falsify_history.py` omits only an idle session | As strict for every session that is not deleted, and within the retention; judged by a model that wrote none of it. The former rule was wrong after it. **There it is looser than necessary:** any fault but `damage_cache` excuses the omission, and nothing requires the default counters of a record that was added again. A record whose only fault is a replica's kill 12 hours before the list now passes, and the former rule rejected it. The mutation no longer tries the other states. All 15 mutations are detected in one new record. |

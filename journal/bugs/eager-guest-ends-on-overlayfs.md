@@ -16,7 +16,7 @@ On a `volatile` mount, which ignores the restore's sync, the supervisor would th
 **Cost.** On overlayfs each write of an eager guest waits for the device, one at a time; its answers no longer wait for a sync. That
 was not measured.
 
-**Remains.** The VM still exits where the probe fails: without `FS_SYNC_FL`, and possibly with
+**Remains.** The restore is refused where the probe fails: without `FS_SYNC_FL`, and possibly with
 `data=journal` on an old kernel. See `eager-guest-ends-on-volatile-overlayfs.md`.
 No old kernel was run; seccomp denied `cachestat` instead.
 

@@ -1,4 +1,4 @@
-# A device fault ended an eager guest on a volatile overlayfs
+# A device fault ended an eager guest on a volatile overlayfs, and without file attributes
 
 Found by the model that wrote the fix in `eager-guest-ends-on-overlayfs.md`.
 
@@ -6,20 +6,19 @@ Found by the model that wrote the fix in `eager-guest-ends-on-overlayfs.md`.
 
 **Cause.** A `volatile` mount ignores every sync, so QEMU's copy of the disk keeps dirty pages, and any failed writeback ends the VM.
 
-**Fix.** The supervisor refuses an eager restore there, before the guest has any work to lose. It needs positive evidence: the file
-system is overlayfs, it accepts `FS_SYNC_FL`, which an upper tmpfs does not, and a page is still dirty after a sync.
+The same happened on a file system without `FS_SYNC_FL`.
+
+**Fix.** The supervisor refuses an eager restore unless it has a safe write mode or is on tmpfs, before the guest has any work to lose.
+`--qemu-restore eager-buffered` accepts the risk.
 
 | Option | Result |
 |---|---|
 | Restore lazily instead | The case fails with `--qemu-restore lazy` too, also on plain ext4: the disk loses an unsaved page, which the fault model counts as a crash of the VM |
 | Refuse to start the agent | Not tried. After an upgrade, nothing would save the VMs that already run there. |
-| Refuse wherever the probe for synchronous files fails | Not tried. The probe cannot tell an ordinary overlayfs on tmpfs, which has no writeback, from one that is at risk. |
-| Refuse each restore on a volatile overlayfs | Chosen |
+| Refuse wherever the probe for synchronous files fails | Chosen. It also refuses an overlayfs on tmpfs, which has no writeback, because no probe tells that from one at risk. |
+| Refuse only with positive evidence of a volatile overlayfs | The first fix. It left the loss on every other file system without the flag. |
 
 **Cost.** Such a host runs no new eager guest. Only its log has the reason; without another host, a create or resume is retried until the client's timeout.
 
-**Remains.** The VM still exits on a file system without `FS_SYNC_FL`. The case `disk/failed_writeback_ends_eager_guest_without_file_attributes`,
-in which seccomp denies the ioctl, is an expected failure.
-
-**Tests.** The cases `disk/eager_restore_is_refused_on_volatile_overlayfs`, whose control uses tmpfs, and
-`disk/failed_writeback_ends_eager_guest_on_volatile_overlayfs`, which accepts the refusal.
+**Tests.** The case `disk/eager_restore_is_refused_on_volatile_overlayfs`, whose controls use tmpfs and the flag. The cases
+`disk/failed_writeback_ends_eager_guest_on_volatile_overlayfs` and `disk/failed_writeback_ends_eager_guest_without_file_attributes` accept the refusal.

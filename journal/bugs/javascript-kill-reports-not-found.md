@@ -17,6 +17,6 @@ The header `lang` now identifies the SDK too. With a timeout within 0.65 s of th
 **Cost:** As in Python, the caller sees such a failure and must repeat the call.
 
 **What stays.** The SDK repeats a `kill` or `pause` whose connection broke (`e2b/javascript_kill_after_lost_reply_is_false`). That repeat has the same bytes as a
-second call of the user, which must return false, so the adapter cannot answer both correctly.
+second call of the user, which must return false, so the adapter cannot answer both correctly. It is a documented limit, and the case asserts that the sandbox is gone.
 
 **Test:** `javascript_sdk_is_told_not_to_repeat_a_failed_create_kill_or_pause`, and the case `e2b/javascript_kill_reports_not_found`.

@@ -1,4 +1,4 @@
-# `list` shows a dead host's sandbox as running, and then as paused (open)
+# `list` shows a dead host's sandbox as running, and then as paused (a limit)
 
 **Found by:** A model that wrote none of the code, testing the E2B adapter.
 
@@ -14,6 +14,9 @@
 3. Adding the metadata `e2b.unavailable` to a listed sandbox that requires a rollback. The state stayed wrong and the case still
    failed. `create` refuses keys with that prefix, so it would have broken a program that copies a listed sandbox's metadata.
 
-**Test:** The case `e2b/list_misreports_dead_host_sandbox`, an expected failure.
+**The default:** `list` keeps showing the sandbox, and `get_info` and `connect` fail with the cause. `paused` would be true only
+if `connect` rolled back, which needs its owner's consent.
+
+**Test:** The case `e2b/list_misreports_dead_host_sandbox` asserts that.
 
 **Related:** [An `evicting` sandbox of a dead host](evicting-sandbox-reports-running.md).

@@ -8,8 +8,7 @@ Found by a model that wrote none of the code, testing the core with a recorded h
 **Cause.** `is_vm_lost` needs the absence to be reported by the current incarnation. Placement needs that, because the new agent
 may find the VM, and `vm_count` shares the rule.
 
-**Open.** `vm_count` is an upper bound until the agent has reported. Accepting an earlier incarnation's `absent_in` was rejected without
-being built: `fleet roll`, the recovery and the upload API read the same count, and would take a host for empty before its new agent has
-looked for those VMs (`r12_drained_before_search` plants that error). An exact count needs the result of that search in the registration.
+**Fix.** The API shows those VMs as `unconfirmed_vm_count`. Placement, drains and `fleet roll` use the sum, because they must not take a
+host for empty before its new agent has searched (`r12_drained_before_search` plants that error).
 
 **Test.** The case `core/lost_vms_return_to_vm_count`.

@@ -14,7 +14,8 @@ heartbeats would load the replicas, most of all during a quorum loss, and a long
 **Cost.** Up to 64 connection attempts for each host and partition.
 
 **What remains.** A grant takes up to 80 ms and a few round trips after the partition's end, which the margin
-does not cover if the partition also began just before a heartbeat.
+does not cover if the partition also began just before a heartbeat. No margin of one interval can, so the promise is now the lease less two
+intervals, 115 s. `core/partition_below_lease_freezes_vms` uses that instead of 117 s.
 
 One further cause is fixed: see `heartbeat-after-partition-goes-to-silent-replica.md`.
 

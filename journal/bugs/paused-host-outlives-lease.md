@@ -1,6 +1,6 @@
 # A paused or cloned host let a replaced VM answer
 
-Found by a model that wrote none of the code, reading the assumptions and QEMU's `kvmclock`. Partly fixed.
+Found by a model that wrote none of the code, reading the assumptions and QEMU's `kvmclock`. What no host can prevent is a documented assumption.
 
 ## A pause
 
@@ -29,9 +29,22 @@ Its inputs are the same. It must answer in the first run, because a partition sh
 and must not in the second. So no program on that host can keep both promises. A quorum's confirmation of each response
 would give up the first.
 
+**The fence outside the host.** The coordinator's proxy, the E2B adapter and the client's `open_guest` drop a response, a body frame or
+a tunnel's data if they know of a later rollback. `open_guest` also stops using that binding. None of them sends a request to find out.
+
+| Evidence of a replaced VM | Result |
+|---|---|
+| A higher epoch | Rejected. A return during an eviction raises it on the same VM, and an answer can arrive after an eviction that saved its effects. |
+| Another host | Rejected for the second reason, and a rollback can stay on its host |
+| A higher `rollback_count` | Chosen |
+
+A client and an adapter keep that count only for sessions with an open handle or request. `open_bound_guest` and `open_watched_guest` stay
+unfenced, so that the history checker still sees what a host answers.
+
 **Tests.** `replaced_vm_does_not_answer_after_a_pause_that_the_wall_clock_counts`, `wall_clock_steps_fail_no_guest_request`,
 `replaced_vm_does_not_answer_after_a_pause_that_only_the_hardware_clock_counts`,
-and the expected failure `replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts`.
+`replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts`, `write_is_not_acknowledged_after_the_rollback_that_discards_it`
+and `answers_of_a_vm_end_once_the_adapter_has_seen_its_rollback`.
 
 ## A clone
 

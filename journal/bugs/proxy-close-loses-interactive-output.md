@@ -1,4 +1,4 @@
-# A proxy's close loses the output that it held, for a command with input (open)
+# A proxy's close loses the output that it held, for a command with input (a limit)
 
 Found by a model that wrote none of the code, testing [the confirmation of streams](unreceived-output-counts-as-delivered.md).
 
@@ -19,4 +19,7 @@ The first client is plain use. The second needs a fault, and has seen an error. 
 pass the case, whose client sends none. It leaves these two clients as they are, and gives the first an old answer whenever a background
 job prints first.
 
-**Test.** The case `e2b/proxy_close_loses_interactive_output`.
+**The default.** Skip. A client that can send a header chooses for itself with `Sandplane-Replay-Offset`. The value is a position in the
+command's log, rounded down to an entry, and not a count of output bytes: the log does not record how many it has discarded.
+
+**Tests.** `replay_offset_repeats_confirmed_output`. The case `e2b/proxy_close_loses_interactive_output` asserts the skip and the replay.

@@ -1,4 +1,4 @@
-# QEMU 7.2 aborts if a stop meets a request to suspend (open)
+# QEMU 7.2 aborts if a stop meets a request to suspend
 
 **Found by:** A model that was fixing suspended guests, reading QEMU's source.
 
@@ -9,10 +9,17 @@ crash, and need a rollback.
 **Cause:** The main loop handles the request after the commands of its iteration, and a CPU can make it while `stop`
 waits for that CPU.
 
-**Fix:** None. Only root can suspend, and in a new template only after it has made `/sys/power/state` writable.
-QEMU's later source allows the transition; no such release was run.
+**Fix:** A host refuses a QEMU before 10.0, and the scripts unpack the 10.0.2 of `bookworm-backports`, which survived 10,992 stops
+of that firmware. No release between the two was run, so none is accepted. `template build` still accepts 7.2, because it freezes
+no user's guest; that also lets a test save a guest with it.
 
-**Tried:** The same firmware, three runs each. All aborted within 242 stops.
+The newer `stop` also pauses a suspended guest, whose status then no longer shows the suspension. The driver therefore follows the
+`SUSPEND` and `WAKEUP` events, and still wakes a guest before it saves it.
+
+The machine type stays `pc-q35-7.2`. A template, a paused guest and a running one of release e5be025f with QEMU 7.2.22 kept their files and
+processes under 10.0.2 (`qemu/guests_of_qemu_7_2_resume`).
+
+**Tried with 7.2:** The same firmware, three runs each. All aborted within 242 stops.
 
 | Attempt | Why it failed |
 |---|---|
@@ -20,7 +27,7 @@ QEMU's later source allows the transition; no such release was run.
 | `ICH9-LPC.s4_val=1`, to turn the request into a power-off | The request was still one to suspend. |
 | `stop`, `cont` and `stop` in one write | The last `stop` has the same window. |
 
-**Test:** The case `qemu/stop_during_suspension_aborts_qemu` is an expected failure. It runs QEMU alone with that
+**Tests:** `host_refuses_qemu_7_2`, `guest_that_qemu_7_2_saved_resumes`, and the case `qemu/stop_during_suspension_aborts_qemu`. It runs QEMU alone with that
 firmware: a Linux guest suspends about once a second, and the window is one iteration of the main loop.
 
 **Rejected:** A check before the stop, such as for a disabled APIC, which only narrows the window. Stopping by a

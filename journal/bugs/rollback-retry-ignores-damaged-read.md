@@ -9,6 +9,6 @@ keeps the page. cf048861 loses the page too, but there no host reads the damaged
 
 **Cause.** `handle_restore_failure` requests no verification if `is_retrying_failed_host`.
 
-**Open.** Untried: request the verification, and delay the activation until its verdict instead of abandoning the restore.
+**Fix.** [The restoring host verifies the snapshot](../rollback-verification.md), and the activation waits for a verdict, so no retry needs a special case.
 
 **Test.** The case `data/rollback_retry_ignores_damaged_read`.

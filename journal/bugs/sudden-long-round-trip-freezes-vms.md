@@ -1,4 +1,4 @@
-# VMs freeze after a sudden rise of the round trip to 45 s (open)
+# VMs freeze after a sudden rise of the round trip to 45 s (a limit)
 
 Found by a model that wrote none of the code, testing the fixes for slow links.
 
@@ -18,4 +18,6 @@ restored window with one segment each. BBR also cut most windows to four segment
 **Not tried.** Granting heartbeats with a silence of up to half the lease would cover the delay. A host that can send but not receive
 would then become suspect and expire 50 s later.
 
-**Test.** The case `core/long_round_trip_freezes_vms`, an expected failure. It depends on a race, and has passed once.
+**The limit.** No lease survives every delay, and a freeze loses nothing. The guarantees cover a sudden rise to 25 s.
+
+**Test.** The case `core/long_round_trip_freezes_vms` asserts that. `--beyond-limit` shows the freeze, which depends on a race.

@@ -1,4 +1,4 @@
-# Beyond the backlog, an unread handle delays its command (open)
+# Beyond the backlog, an unread handle delays its command (a limit)
 
 Found by a model that wrote none of the code, testing [the backlog](slow-second-client-loses-output.md).
 
@@ -15,4 +15,4 @@ reopen in large steps, so a steady reader looks like an unread one. That trades 
 output the agent must delay the command or discard that reader's output. A spill to the guest's disk only moves the bound, takes space
 from the command, and enlarges snapshots; it was not built.
 
-**Test.** The case `e2b/unread_handle_exhausts_backlog`.
+**Test.** The case `e2b/unread_handle_exhausts_backlog` asserts the delay, and that both clients then get all output.

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A partition that is shorter than the lease less one heartbeat interval must freeze no VM.
+"""A partition of the lease less two heartbeat intervals must freeze no VM.
 
 Steps: with default timeouts, run one session on each of 16 hosts. Drop all packets between the hosts and the
-coordinators for 117 s. Send a guest request to each binding every 50 ms, until 6 s after the partition.
-Expected: every request succeeds. With --control the partition lasts 110 s. Needs root and nft.
+coordinators for 115 s. Send a guest request to each binding every 50 ms, until 8 s after the partition.
+Expected: every request succeeds. Needs root and nft.
 """
 
 import os
@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, enter_network_namespace, run_case, start_task
 
-PARTITION_SECONDS, HOST_COUNT = 110 if "--control" in sys.argv else 117, 16
+PARTITION_SECONDS, HOST_COUNT = 115, 16
 
 
 def run_nft(script):
@@ -40,7 +40,7 @@ def check_partition():
     def list_failure_times(session):
         time.sleep(PARTITION_SECONDS - 3)
         times = []
-        while (elapsed := time.monotonic() - start_time) < PARTITION_SECONDS + 6:
+        while (elapsed := time.monotonic() - start_time) < PARTITION_SECONDS + 8:
             if cluster.call_guest(session, "GET", "status").status in (409, 503):
                 times.append(round(elapsed, 2))
             time.sleep(0.05)

@@ -2,9 +2,8 @@
 """After a healthy host's corrupt reads have ended, a rollback must not prefer a host that cannot save.
 
 Steps: checkpoint 16 MiB in s1 on host-1, and crash host-1. host-2 is healthy and empty, and host-3 is `write_denied`.
-One rollback gets 503: the store's replies to host-2 have a flipped bit, and host-3 completes the restore during the
-verification. End that fault, wait until host-2 is healthy, repeat the rollback, and read, write and evict s1.
-Needs root.
+One rollback gets 503: the store's replies to both have a flipped bit. End that fault, wait until host-2 is healthy,
+repeat the rollback, and read, write and evict s1. Needs root.
 Expected: s1 runs on host-2, returns its data and is saved. --control omits the rollback during the fault.
 With --full-disk host-3 is `disk_full` instead, with 6 MiB available.
 """
@@ -43,7 +42,8 @@ def inject_host_fault(cluster, host):
 
 
 def set_store_fault(cluster, is_enabled):
-    cluster.hosts["host-2"].store_proxy.is_corrupting = is_enabled
+    for host in cluster.hosts.values():
+        host.store_proxy.is_corrupting = is_enabled
 
 
 def check_placement():

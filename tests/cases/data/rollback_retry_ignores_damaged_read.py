@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """The retry of a rollback must keep the former VM if a host reports real damage during its restore (docs/api.md).
 
-Steps: checkpoint s1 on host-1, and cut host-1 off from the replicas. host-2 is healthy, and host-3 is `write_denied`.
-One rollback gets 503: the store's replies to host-2 have a flipped bit, and host-3 completes the restore during the
-verification. End that fault, damage every stored pack of s1, repeat the rollback, and let host-1 return.
+Steps: save s1 on host-3, load and checkpoint it on host-1, and cut host-1 off from the replicas. host-2 is healthy, and
+host-3, which has cached s1, is `write_denied`. One rollback gets 503, because the store's replies to both have a
+flipped bit. End that fault, damage every stored pack of s1, repeat the rollback, and let host-1 return.
 Expected: the rollback fails, and the saved page is read. With --control the retry names host-2.
 """
 
@@ -29,8 +29,9 @@ def deny_puts(head, _body, forward):
 def check_rollback():
     flags = "--suspect-timeout 3s --lease-duration 6s"
     cluster = Cluster(3, flags, host_flags=NO_CHECKPOINT_FLAGS, proxy_nodes=True, proxy_store=True)
-    host, store_proxy, page = cluster.hosts["host-1"], cluster.hosts["host-2"].store_proxy, os.urandom(4096)
-    with cluster.exclude_host("host-2"), cluster.exclude_host("host-3"):
+    host, page = cluster.hosts["host-1"], os.urandom(4096)
+    store_proxies = [cluster.hosts[name].store_proxy for name in ("host-2", "host-3")]
+    with cluster.exclude_host("host-1"), cluster.exclude_host("host-2"):
         session = cluster.create_session("s1", memory_bytes=16 * MIB, disk_bytes=64 * MIB)
     cluster.write_disk(session, page, PAGE_OFFSET)
     # The later writes keep the page out of the working set, which a restore reads before its activation.
@@ -38,20 +39,25 @@ def check_rollback():
     for index, block in enumerate(blocks):
         time.sleep(0.1)
         cluster.write_disk(session, block, (16 + index) * MIB)
+    cluster.evict_session("s1")
+    cluster.resume_session("s1", host="host-1")
+    assert cluster.read_disk("s1", 32 * MIB, PAGE_OFFSET).body.startswith(page), "host-1 has not loaded s1"
     cluster.checkpoint_session("s1")
     denied_host = cluster.hosts["host-3"]
     denied_host.stop_process()
-    denied_host.set_flag("--s3-endpoint", HttpProxy(cluster.store.port, deny_puts).url)
+    denied_host.set_flag("--s3-endpoint", HttpProxy(denied_host.store_proxy.port, deny_puts).url)
     denied_host.start_process()
     assert wait_until(lambda: cluster.get_host("host-3")["health"] == "write_denied", 20), "host-3 is not write_denied"
     for proxy in host.proxies:
         proxy.is_blocked = True
     assert cluster.wait_for_state("s1", ["unreachable"], 30), "s1 is not unreachable"
     cluster.set_store_profile(download_bandwidth="8MB")
-    store_proxy.is_corrupting = True
+    for proxy in store_proxies:
+        proxy.is_corrupting = True
     response = cluster.accept_rollback("s1")
     assert response.status == 503, f"first rollback: {response}"
-    store_proxy.is_corrupting = False
+    for proxy in store_proxies:
+        proxy.is_corrupting = False
     assert wait_until(lambda: "integrity=intact" in describe_session(cluster, "s1"), 30), "s1 is not intact"
     assert wait_until(lambda: cluster.get_host("host-2")["health"] == "healthy", 20), "host-2 is not healthy"
     for data in [page, *blocks]:

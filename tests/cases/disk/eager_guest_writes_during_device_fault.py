@@ -5,8 +5,8 @@ Steps: on an eager QEMU host with its own ext4 file system, overwrite and sync a
 device fails its writes for 3 s. With --stall the device blocks them for 15 s instead, and the session is evicted
 meanwhile. Evict the session, and read the file. Needs root.
 Expected: no rollback is required, and the file has the new contents.
-Options: --btrfs uses Btrfs, and --overlay an overlayfs on top, to which --volatile adds that mount option. The host
-may then refuse the guest, if its log names the reason. --no-attributes denies the agent FS_IOC_GETFLAGS.
+Options: --btrfs uses Btrfs, and --overlay an overlayfs on top, to which --volatile adds that mount option.
+--no-attributes denies the agent FS_IOC_GETFLAGS. With either, the host may refuse the guest if its log says why.
 --no-cachestat denies the agent that system call, which Linux lacks before 6.5. --control lets the device work.
 """
 
@@ -73,7 +73,8 @@ def check_writes():
     try:
         sandbox = Sandbox.create("base", timeout=600)
     except Exception:
-        if "--volatile" in sys.argv and "volatile overlayfs" in host.log_path.read_text():
+        reasons = {"--volatile": "volatile overlayfs", "--no-attributes": "without the file attribute S"}
+        if any(flag in sys.argv and reason in host.log_path.read_text() for flag, reason in reasons.items()):
             return "the host refuses the guest"
         raise
     session_id = sandbox.sandbox_id

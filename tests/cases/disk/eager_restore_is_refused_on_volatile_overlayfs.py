@@ -4,7 +4,8 @@
 Steps: write a file in an eager guest, and evict it. Move the host to a volatile overlayfs on ext4, and resume the
 session. Restart the host with lazy restores, and read the file. Needs root.
 Expected: the first resume fails, and the host logs the reason. No rollback is required, and the file is intact.
-With --control the overlayfs is on tmpfs, which has no writeback, so the first resume succeeds.
+The first resume succeeds with --control, which uses a plain tmpfs, and with --buffered, with which the host has
+`--qemu-restore eager-buffered`.
 """
 
 import sys
@@ -35,9 +36,11 @@ def check_refusal():
         assert host.wait_until_ready(), "the host is not ready on tmpfs"
     else:
         move_to_faulty_disk(host, size_bytes=2048 * MIB)
-    move_to_overlay(host)
+        if "--buffered" in sys.argv:
+            host.set_flag("--qemu-restore", "eager-buffered")
+        move_to_overlay(host)
     result = capture_result(lambda: Sandbox.connect(sandbox.sandbox_id).commands.run("cat file").stdout)
-    if IS_CONTROL:
+    if IS_CONTROL or "--buffered" in sys.argv:
         check_equal(result, "work\n", "the file after the eager restore")
     else:
         check_that(result != "work\n", "the eager restore is refused", result)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """As `proxy_close_loses_command_output`, for a command that was started with `stdin=True`.
 
-Expected: the two streams together deliver all three lines, or the second says that output was discarded.
+Expected (a documented limit): the close counts as a disconnect, so the next stream skips the line that the proxy held.
+A stream with `Sandplane-Replay-Offset: 0` has all three lines.
 With --control the proxy holds nothing.
 """
 

@@ -1,12 +1,16 @@
 """A command whose three lines of output a case releases one at a time."""
 
+import base64
+import json
+import re
+import struct
 import time
 
 from e2b import Sandbox
 
 from . import Proxy, QemuCluster
 from .leads_support import IS_CONTROL, track_connections
-from .runner import check_that, start_task, wait_until
+from .runner import check_equal, check_that, start_task, wait_until
 
 LINES = ("first", "second", "third")
 COMMAND = "for line in first second third; do until [ -e $line ]; do sleep 0.2; done; echo $line; rm $line; done"
@@ -39,6 +43,22 @@ class SteppedCommand:
         check_that(set(lines) == set(LINES) or "discarded" in result.stderr, "no line is silently missing", figure)
         return figure
 
+    def check_skipped_output(self, cluster: QemuCluster) -> None:
+        """Check that a second stream skips the second line, and that one with a replay offset has all lines."""
+        handle = self._sandbox.commands.connect(self._handle.pid, timeout=30)
+        self._sandbox.files.write("third", "")
+        check_equal(handle.wait().stdout, "third\n", "the output after commands.connect")
+        message = json.dumps({"process": {"pid": handle.pid}}).encode()
+        connection = cluster.start_guest_post(
+            cluster.get_session(self._sandbox.sandbox_id)["binding"],
+            "process.Process/Connect",
+            struct.pack(">BI", 0, len(message)) + message,
+            {"Sandplane-Replay-Offset": "0"},
+        )
+        chunks = re.findall(rb'"stdout":"([^"]*)"', connection.getresponse().read())
+        lines = b"".join(map(base64.b64decode, chunks)).decode().split()
+        check_equal(lines, list(LINES), "the output with Sandplane-Replay-Offset: 0")
+
 
 def check_proxy_close(has_input):
     cluster = QemuCluster(1)
@@ -51,4 +71,4 @@ def check_proxy_close(has_input):
     proxy.is_reply_blocked = False
     print(f"the first stream ended with {command.reader.result(20)!r:.200}")
     time.sleep(2)
-    return command.check_output_after_connect()
+    return command.check_skipped_output(cluster) if has_input else command.check_output_after_connect()

@@ -18,13 +18,13 @@ from harness.recovery_support import HostSupervisor, start_restore, write_backup
 
 
 def find_incarnation_offset(payload, url):
-    """In postcard, the host's url precedes three varints of `capacity`, `platform` (None) and `incarnation`."""
-    offset = payload.index(url.encode()) + len(url)
+    """The host's url precedes the key and the three varints of `capacity`, and the key of `incarnation`."""
+    offset = payload.index(url.encode()) + len(url) + 1
     for _ in range(3):
         while payload[offset] & 0x80:
             offset += 1
         offset += 1
-    assert payload[offset : offset + 2] == b"\x00\x01", f"unknown encoding of a host: {payload[offset : offset + 2]}"
+    assert payload[offset : offset + 2] == b"\x0a\x01", f"unknown encoding of a host: {payload[offset : offset + 2]}"
     return offset + 1
 
 

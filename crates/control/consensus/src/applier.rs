@@ -132,7 +132,7 @@ impl<M: StateMachine> Node<M> {
         for entry in entries {
             let position @ Position { term, index } = entry.log_id.into();
             if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
-                let command = postcard::from_bytes_exact(command).map_err(|error| {
+                let command = M::decode_command(command).map_err(|error| {
                     io::Error::other(format!(
                         "cannot decode the command at index {index}: {error}; a newer release may \
                          have written it"

@@ -1,5 +1,6 @@
 //! The interface of the replicated state.
 
+use sandplane_encoding::DecodeError;
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_protocol::rpc::encode_message;
 use serde::Serialize;
@@ -27,6 +28,11 @@ pub trait StateMachine:
         index: LogIndex,
         command: Self::Command,
     ) -> (Self::Output, Self::Effect);
+
+    /// Decodes the command of a log entry, which an earlier release may have written.
+    fn decode_command(bytes: &[u8]) -> Result<Self::Command, DecodeError> {
+        sandplane_encoding::decode(bytes)
+    }
 
     /// Returns the state's `postcard` encoding in consecutive parts. A large state encodes each
     /// part on demand, so that a snapshot is never in memory as a whole.

@@ -21,11 +21,10 @@ export interface Replica {
   } | null;
 }
 export interface Overview {
-  is_stale: boolean;
-  is_log_lost: boolean;
-  is_recovering: boolean;
+  problems: { severity: "error" | "warning"; message: string }[];
   sessions: Record<string, number>;
   deleted_count: number;
+  rollback_required_count: number;
   are_resumes_partial: boolean;
   hosts: Host[];
   replicas: Replica[];

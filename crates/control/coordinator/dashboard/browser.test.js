@@ -123,6 +123,7 @@ test("the page shows each outage", async (context) => {
   await pauseNodes([cluster.store], async () => {
     runCli("session evict s1");
     await waitForText("#problems", "store_unreachable");
+    await waitForText("#replicas .problem", "cannot use the store");
     await page.locator(`#hosts .unhealthy[data-host="${host}"]`).waitFor();
     assert.throws(() => runCli("fleet status"), /the object store is unreachable/);
   });
@@ -148,14 +149,22 @@ test("the page shows each outage", async (context) => {
   });
 });
 
-test("the page names a lost log, a recovery and replicas without the store", async (context) => {
-  const { cluster, page, waitForText, submitInput } = await openDashboard(context);
-  await page.route("**/v1/overview", async (route) => {
-    const overview = await (await route.fetch()).json();
-    overview.replicas[0].status.is_store_failing = true;
-    await route.fulfill({ json: { ...overview, is_log_lost: true, is_recovering: true } });
-  });
+test("the page shows dead hosts, and the sessions that need a rollback", async (context) => {
+  const { cluster, host, page, runCli, waitForText, submitInput } = await openDashboard(context);
   await submitInput("#token", cluster.api_token);
-  await waitForText("#problems", /commands are lost.*recovering.*cannot use the store: 1/);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText("#sessions .rollback b", /^0$/);
+  runCli("session checkpoint s1");
+  const { hosts } = JSON.parse(runCli("fleet status --json").toString());
+  const { incarnation } = hosts.find((/** @type {{id: string}} */ { id }) => id === host);
+
+  await pauseNodes(cluster.hosts, async () => {
+    await waitForText("#problems .error", "no host sends heartbeats");
+    runCli(`fleet confirm-lost ${host} --incarnation ${incarnation}`);
+    await waitForText("#sessions .rollback b", /^1$/);
+    await waitForText("#problems .warning", "need a rollback");
+    await waitForText("#problems .error", "no heartbeat from 2 hosts (host-1, host-2)");
+    assert.throws(() => runCli("fleet status"), /need a rollback.*no heartbeat from 2 hosts/s);
+  });
+  await page.locator("#problems").waitFor({ state: "hidden" });
+  runCli("fleet status");
 });

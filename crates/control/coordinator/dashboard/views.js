@@ -74,29 +74,18 @@ function isUnhealthy({ state, health }) {
 }
 
 /** @param {Overview} overview */
-function listProblems({ is_stale, is_log_lost, is_recovering, replicas, hosts }) {
-  const readyCount = replicas.filter((replica) => replica.status?.is_ready).length;
-  const problems = [];
-  if (2 * readyCount <= replicas.length) problems.push("This replica finds no quorum.");
-  if (is_stale) problems.push("It is not ready, so its sessions and hosts may be outdated.");
-  if (is_log_lost) problems.push("Committed commands are lost; restore a backup.");
-  if (is_recovering) problems.push("The cluster is recovering from a backup.");
-  const failingCount = replicas.filter((replica) => replica.status?.is_store_failing).length;
-  if (failingCount > 0) problems.push(`Replicas that cannot use the store: ${failingCount}.`);
-  const healths = hosts.filter(isUnhealthy).map((host) => host.health);
-  for (const health of new Set(healths)) {
-    const count = healths.filter((other) => other === health).length;
-    problems.push(`Hosts with ${health}: ${count}.`);
-  }
-  return problems;
-}
-
-/** @param {Overview} overview */
 export function renderOverview(overview) {
   const { sessions, deleted_count, resumes, are_resumes_partial, replicas } = overview;
   getElement("content").hidden = false;
-  getElement("problems").textContent = listProblems(overview).join(" ");
-  const counts = { ...sessions, dead: sessions.dead - deleted_count, deleted: deleted_count };
+  getElement("problems").replaceChildren(
+    ...overview.problems.map(({ severity, message }) => createElement("li", [message], severity)),
+  );
+  const counts = {
+    ...sessions,
+    dead: sessions.dead - deleted_count,
+    deleted: deleted_count,
+    "of these need a rollback": overview.rollback_required_count,
+  };
   renderCards(
     "sessions",
     Object.entries(counts).map(([state, count]) => [state, count.toLocaleString("en")]),
@@ -124,7 +113,11 @@ function createReplicaRow({ id, status, error }) {
   if (!status) return createRow([`${id}`, `unreachable: ${error}`, "", ""], true);
   const role = status.is_leader ? "leader" : "follower";
   const state = status.is_ready ? role : "not ready";
-  return createRow([`${id}`, state, `${status.term}`, `${status.applied_index}`], !status.is_ready);
+  const storeFault = status.is_store_failing ? ", cannot use the store" : "";
+  return createRow(
+    [`${id}`, state + storeFault, `${status.term}`, `${status.applied_index}`],
+    !status.is_ready || status.is_store_failing,
+  );
 }
 
 /** @param {Host} host */
@@ -155,7 +148,7 @@ export function renderHosts(hosts, selected) {
     hosts.filter((host) => host.state === state).length;
   getElement("legend").replaceChildren(
     ...HOST_STATES.map((state) => createElement("span", [`${countHosts(state)} ${state}`], state)),
-    createElement("span", [`${hosts.filter(isUnhealthy).length} of these unhealthy`], "unhealthy"),
+    createElement("span", [`${hosts.filter(isUnhealthy).length} live but unhealthy`], "unhealthy"),
   );
   getElement("host-details").textContent = selected
     ? describeHost(selected)

@@ -4,34 +4,21 @@
 //! replicas need no coordination beyond the log. Each serves the API, turns host reports into
 //! commands and collects garbage. Only the leader grants leases.
 
-mod abandoned_uploads;
 mod api;
 mod changes;
-mod collector;
+mod controllers;
 mod dashboard;
+mod gate;
+mod handle;
 mod history;
-mod host_stores;
-mod host_verification;
 mod hosts;
 mod initialization;
-mod leases;
-mod log_check;
 mod metrics;
-mod move_records;
 mod node;
 mod peers;
-mod placement;
-mod record_hints;
-mod recovery;
-mod recovery_restart;
 mod resume_times;
-mod store_binding;
-mod store_move;
-mod store_records;
-mod store_witnesses;
-mod template_sweep;
+mod state_machine;
 mod tombstones;
-mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,10 +32,13 @@ use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
-pub use crate::move_records::StoreConnector;
+pub use crate::controllers::recovery::decode_backup;
+pub use crate::controllers::recovery::move_records::StoreConnector;
+use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
+use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
-pub use crate::node::{AppliedCommand, ReturnedBinding};
-pub use crate::recovery::decode_backup;
+pub use crate::node::ReturnedBinding;
+pub use crate::state_machine::AppliedCommand;
 
 /// Default of [`CoordinatorConfig::sweep_interval`].
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
@@ -58,6 +48,9 @@ pub const DEFAULT_DELETED_RETENTION: Duration = Duration::from_secs(12 * 3600);
 
 /// Default of [`CoordinatorConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 8192;
+
+/// Limit on a request to the store for which a client waits.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Settings of a coordinator.
 #[derive(Clone, Debug)]
@@ -121,8 +114,9 @@ impl Coordinator {
         config.timeouts.validate()?;
         config.api_tokens.check_distinct(&config.replica.node_tokens)?;
         let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
+        let lease_node = node.clone();
         let tasks = vec![
-            runtime.spawn(leases::expire_leases(node.clone())),
+            runtime.spawn(async move { lease_node.get_lease_controller().expire_leases().await }),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(hosts::push::push_assignments(node.clone())),
@@ -155,7 +149,7 @@ impl Coordinator {
 
     /// Returns whether the replica believes that it is the leader.
     pub fn is_leader(&self) -> bool {
-        self.node.replica.leader_term().is_some()
+        self.node.is_leader()
     }
 
     /// Completes when the replica has stopped because of an error. The process should then exit.
@@ -174,7 +168,13 @@ impl Coordinator {
 /// Runs the work that needs the cluster's id.
 async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     let cluster = initialization::initialize_cluster(&node).await;
-    let verifier = verification::Verifier::new(&node, store.clone(), cluster.clone());
+    let verifier = verification::Verifier::new(
+        &node,
+        &*node,
+        &node.peer_reader,
+        store.clone(),
+        cluster.clone(),
+    );
     let engine = sandplane_snapshot::SnapshotEngine::new(
         node.runtime.clone(),
         store,
@@ -192,13 +192,13 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.verify_reported_templates(),
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
-        collector::run_collector(&node, &engine),
-        tombstones::remove_deleted_records(&node, &engine),
-        tombstones::sweep_removed_sessions(&node, &engine),
+        collection::sessions::run_collector(&node, &engine),
+        collection::records::remove_deleted_records(&node, &engine),
+        collection::records::sweep_removed_sessions(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
         tombstones::look_up_reported_sessions(&node),
-        template_sweep::sweep_templates(&node, &engine),
-        abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
+        collection::template_sweep::sweep_templates(&node, &engine),
+        collection::abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
     );
 }

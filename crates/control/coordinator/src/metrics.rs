@@ -7,8 +7,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{Host, HostHealth, HostState, SessionState};
 
+use crate::controllers::placement::list_live_hosts;
 use crate::node::Node;
-use crate::placement::list_live_hosts;
 use crate::resume_times::ResumeTimes;
 
 type StateGauges = Family<[(&'static str, &'static str); 1], Gauge>;
@@ -48,7 +48,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     registry.register(
         "collection_failures",
         "Collections of a session's objects whose listing or delete kept failing",
-        node.collection_failure_count.clone(),
+        node.collection.failure_count.clone(),
     );
     registry.register(
         "refused_requests",
@@ -100,7 +100,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         (
             "replica_store_is_failing",
             "1 while this replica cannot read the cluster's marker in its object store",
-            node.is_store_failing.load(Ordering::Relaxed).into(),
+            node.recovery.is_store_failing.load(Ordering::Relaxed).into(),
         ),
         (
             "unhealthy_hosts",

@@ -15,18 +15,18 @@ use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
+use crate::controllers::placement::relay::GetStreamStates;
+use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
+use crate::controllers::recovery::log_check::GetCheckStage;
+use crate::controllers::recovery::store_move::GetStoreAddress;
+use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
+use crate::controllers::verification::confirmation::ReadSnapshot;
 use crate::history::TimedEvent;
-use crate::host_stores::{ChallengeHost, answer_host_challenge};
-use crate::host_verification::{RelayVerification, relay_verification};
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
-use crate::log_check::GetCheckStage;
+use crate::hosts::verification::{RelayVerification, relay_verification};
 use crate::node::Node;
-use crate::placement::relay::GetStreamStates;
 use crate::resume_times::{AnnounceDrainWaits, RecentResumes};
-use crate::store_move::GetStoreAddress;
-use crate::store_witnesses::{FindChallenge, answer_challenge};
-use crate::verification::confirmation::{ReadSnapshot, answer_snapshot_read};
 
 /// Time after which a node counts as silent in an answer that covers many nodes.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,7 +65,7 @@ impl PeerQuery for GetStatus {
         let status = ReplicaStatus {
             is_leader: node.replica.leader_term().is_some(),
             is_ready: node.can_commit(),
-            is_store_failing: node.is_store_failing.load(Ordering::Relaxed),
+            is_store_failing: node.recovery.is_store_failing.load(Ordering::Relaxed),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
@@ -95,6 +95,13 @@ async fn answer_query<Q: PeerQuery>(
     Message(query): Message<Q>,
 ) -> Message<Q::Reply> {
     Message(query.answer(&node))
+}
+
+async fn answer_snapshot_read(
+    State(node): State<Arc<Node>>,
+    Message(request): Message<ReadSnapshot>,
+) -> Message<Option<bool>> {
+    Message(node.peer_reader.read_snapshot(&*node, request).await)
 }
 
 /// Returns each replica's id and reply, this one's included.

@@ -11,6 +11,7 @@ use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_runtime::{Backoff, Body, Request, Response, TlsConnection};
 
@@ -67,9 +68,9 @@ impl Adapter {
             body = self.buffer_small_body(body).await;
         }
         let send = async |body, is_resume_required| {
-            let binding = self.find_binding(id, is_resume_required).await?;
+            let (binding, fence) = self.find_binding(id, is_resume_required).await?;
             let request = Request::from_parts(parts.clone(), body);
-            let delivery = self.send_request(id, &binding, path_prefix, request).await;
+            let delivery = self.send_request(id, &binding, fence, path_prefix, request).await;
             if let Ok(Delivery::Refused(_)) = delivery {
                 self.sessions.remove_session(id);
             }
@@ -115,12 +116,14 @@ impl Adapter {
     }
 
     /// Resumes a sandbox that is not active, or any if `is_resume_required`, but never one whose
-    /// automatic resume is disabled.
+    /// automatic resume is disabled. The fence closes once any request to this adapter has seen a later
+    /// rollback.
     async fn find_binding(
         &self,
         id: &SessionId,
         is_resume_required: bool,
-    ) -> Result<Binding, E2bError> {
+    ) -> Result<(Binding, ResponseFence), E2bError> {
+        let rollbacks = self.client.watch_rollbacks(id);
         let (mut session, mut is_cached) = self.find_recent_session(id).await?;
         if is_cached && !self.probe_binding(&session).await {
             (session, is_cached) = (self.find_session(id).await?, false);
@@ -140,7 +143,9 @@ impl Adapter {
         if session.rollback_required {
             return Err(reject_rollback(&session));
         }
-        require_live(session)?.binding.ok_or_else(|| E2bError::Paused(id.clone()))
+        let Session { binding, epoch, rollback_count, .. } = require_live(session)?;
+        let fence = ResponseFence::new(move || rollbacks.has_rollback_after(epoch, rollback_count));
+        Ok((binding.ok_or_else(|| E2bError::Paused(id.clone()))?, fence))
     }
 
     /// Returns whether a host serves the binding of `session`. The probe is activity.
@@ -158,6 +163,7 @@ impl Adapter {
         &self,
         id: &SessionId,
         binding: &Binding,
+        fence: ResponseFence,
         path_prefix: &str,
         request: Request,
     ) -> Result<Delivery, E2bError> {
@@ -186,8 +192,10 @@ impl Adapter {
                 Err(describe_failure(id, cause))
             };
         }
+        response = fence.guard_response(response).map_err(|error| describe_failure(id, error))?;
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
-            self.runtime.spawn_detached(tunnel.relay(self.runtime.clone(), Vec::new(), || true));
+            let relay = tunnel.relay(self.runtime.clone(), Vec::new(), move || fence.is_open());
+            self.runtime.spawn_detached(relay);
         }
         // A server on a guest's port cannot ask for a request to the agent.
         if path_prefix.is_empty() {

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::exchange::{Request, decode_json, require_success};
 use crate::failover::{HedgePolicies, Latency};
+use crate::rollback_watch::WatchedSessions;
 use crate::{ClientConfig, ClientError, InvalidConfig, Outcome, parse_base_url};
 
 /// A cheaply cloned connection to a cluster's coordinators.
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) hedge_policies: Arc<HedgePolicies>,
     /// Index of the coordinator that is tried first: the last one that gave a final answer.
     pub(crate) preferred_index: Arc<AtomicUsize>,
+    pub(crate) watched_sessions: WatchedSessions,
 }
 
 impl Client {
@@ -43,6 +45,7 @@ impl Client {
             hedge_policies: Arc::new(HedgePolicies::new(&config)),
             config: Arc::new(config),
             preferred_index: Arc::new(preferred_index.into()),
+            watched_sessions: WatchedSessions::default(),
         })
     }
 
@@ -81,7 +84,8 @@ impl Client {
 
     /// Reads a session linearizably. This does not count as activity.
     pub async fn get_session(&self, id: &SessionId) -> Result<Session, ClientError> {
-        self.get_json(format!("/v1/sessions/{id}"), &()).await
+        let result = self.get_json(format!("/v1/sessions/{id}"), &()).await;
+        result.inspect(|session| self.watched_sessions.record_session(session))
     }
 
     /// Returns one page of sessions.

@@ -119,7 +119,7 @@ impl Client {
     where
         F: Future<Output = Result<T, AttemptError>> + Send + 'a,
     {
-        let Self { runtime, config, hedge_policies, preferred_index } = self;
+        let Self { runtime, config, hedge_policies, preferred_index, .. } = self;
         let (timeout, attempt_timeout) = match latency {
             Latency::Consensus => (config.timeout, config.attempt_timeout),
             Latency::Store => (config.timeout, config.timeout),

@@ -35,9 +35,10 @@ pub struct Guest {
 
 impl Client {
     /// Returns a handle that sends requests straight to the session's host. It caches the binding,
-    /// and resumes the session whenever it has no working one. It never allows a rollback.
+    /// and resumes the session whenever it has no working one. It never allows a rollback, and returns
+    /// no answer of a VM that this client knows to be replaced by one.
     pub fn open_guest(&self, id: &SessionId) -> Guest {
-        self.create_guest(Route::Session(SessionRoute::new(id.clone())))
+        self.create_guest(Route::Session(SessionRoute::new(self, id)))
     }
 
     /// Returns a handle that sends each request exactly once, to `binding`.

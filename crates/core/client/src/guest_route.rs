@@ -1,5 +1,6 @@
 //! Where a guest request is sent, and when it may be repeated (rule R7).
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,11 +10,12 @@ use parking_lot::Mutex;
 use sandplane_lifecycle::{HostId, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Binding, ResumeSession, Session};
+use sandplane_protocol::response_fence::create_replacement_error;
 use sandplane_runtime::{Backoff, CONNECT_TIMEOUT, TransportError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::exchange::{AttemptError, Request, Response, check_api_error, create_backoff};
-use crate::{Cause, Client, ClientError, Outcome};
+use crate::{Cause, Client, ClientError, Outcome, RollbackWatch};
 
 /// The time for a response to arrive that a host sent before the session left it.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -46,10 +48,9 @@ impl Route {
                 Self::Coordinator(id) => send_to_coordinator(client, id, request).await,
                 Self::Session(route) => {
                     // A failed resume has not sent the guest request, whatever else it did.
-                    let binding = route.resolve_binding(client).await;
-                    let binding = binding.map_err(|it| it.with_outcome(Outcome::NotApplied))?;
-                    let result = send_to_host(client, &binding, Some(&route.id), request).await;
-                    result.inspect_err(|failure| route.record_failure(&binding, &failure.error))
+                    let target = route.resolve_target(client).await;
+                    let target = target.map_err(|error| error.with_outcome(Outcome::NotApplied))?;
+                    route.send_to_target(client, &target, request).await
                 }
             };
             let AttemptError { error, retry_after } = match result {
@@ -142,42 +143,68 @@ enum BindingStatus {
     Rejected,
 }
 
-#[derive(Clone)]
-struct CachedBinding {
+/// A binding, and the session's state when it was issued.
+struct Target {
     session: Session,
     binding: Binding,
+}
+
+#[derive(Clone)]
+struct CachedBinding {
+    target: Arc<Target>,
     status: BindingStatus,
 }
 
 /// The cached binding of one session.
 pub(crate) struct SessionRoute {
     id: SessionId,
-    cache: Mutex<Option<Box<CachedBinding>>>,
+    cache: Mutex<Option<CachedBinding>>,
+    rollbacks: RollbackWatch,
 }
 
 impl SessionRoute {
-    pub(crate) fn new(id: SessionId) -> Self {
-        Self { id, cache: Mutex::new(None) }
+    pub(crate) fn new(client: &Client, id: &SessionId) -> Self {
+        Self { id: id.clone(), cache: Mutex::new(None), rollbacks: client.watch_rollbacks(id) }
     }
 
     pub(crate) fn get_cached_session(&self) -> Option<Session> {
-        self.cache.lock().as_ref().map(|cached| cached.session.clone())
+        self.cache.lock().as_ref().map(|cached| cached.target.session.clone())
     }
 
-    async fn resolve_binding(&self, client: &Client) -> Result<Binding, ClientError> {
-        let cached = self.cache.lock().as_ref().map(|it| (it.binding.clone(), it.status));
+    fn is_replaced(&self, Target { session, .. }: &Target) -> bool {
+        self.rollbacks.has_rollback_after(session.epoch, session.rollback_count)
+    }
+
+    async fn send_to_target(
+        &self,
+        client: &Client,
+        target: &Target,
+        request: &Request,
+    ) -> Result<Response, AttemptError> {
+        let result = send_to_host(client, &target.binding, Some(&self.id), request).await;
+        let response =
+            result.inspect_err(|failure| self.record_failure(&target.binding, &failure.error))?;
+        if self.is_replaced(target) {
+            return Err(Cause::Api(create_replacement_error()).into());
+        }
+        Ok(response)
+    }
+
+    async fn resolve_target(&self, client: &Client) -> Result<Arc<Target>, ClientError> {
+        let cached = self.cache.lock().clone().filter(|cached| !self.is_replaced(&cached.target));
         let suspect = match cached {
-            Some((binding, BindingStatus::Working)) => return Ok(binding),
-            Some((binding, BindingStatus::Suspect)) => Some(binding),
-            Some((_, BindingStatus::Rejected)) | None => None,
+            Some(CachedBinding { target, status: BindingStatus::Working }) => return Ok(target),
+            Some(CachedBinding { target, status: BindingStatus::Suspect }) => Some(target),
+            Some(CachedBinding { status: BindingStatus::Rejected, .. }) | None => None,
         };
         // The host keeps serving while the coordinators are unreachable, so a resume that does not
         // answer must not block the request.
-        let reuse_suspect = || suspect.clone().filter(|binding| self.clear_suspicion(binding));
+        let reuse_suspect =
+            || suspect.clone().filter(|target| self.clear_suspicion(&target.binding));
         let fallback = async {
             client.runtime.sleep(client.config.attempt_timeout).await;
-            let Some(binding) = reuse_suspect() else { return future::pending().await };
-            binding
+            let Some(target) = reuse_suspect() else { return future::pending().await };
+            target
         };
         let request = ResumeSession::default();
         select_biased! {
@@ -187,7 +214,7 @@ impl SessionRoute {
                 Err(error) => Err(error),
             },
             session = self.wait_for_served_binding(client).fuse() => self.cache_session(session),
-            binding = fallback.fuse() => Ok(binding),
+            target = fallback.fuse() => Ok(target),
         }
     }
 
@@ -200,8 +227,8 @@ impl SessionRoute {
             runtime.sleep(std::mem::replace(&mut delay, config.attempt_timeout)).await;
             let Ok(session) = Box::pin(client.get_session(&self.id)).await else { continue };
             if let Some(cached) = self.cache.lock().as_mut()
-                && cached.session.epoch <= session.epoch
-                && session.host.as_ref() != Some(&cached.binding.host)
+                && cached.target.session.epoch <= session.epoch
+                && session.host.as_ref() != Some(&cached.target.binding.host)
             {
                 cached.status = BindingStatus::Rejected;
             }
@@ -214,23 +241,23 @@ impl SessionRoute {
         }
     }
 
-    fn cache_session(&self, session: Session) -> Result<Binding, ClientError> {
+    fn cache_session(&self, session: Session) -> Result<Arc<Target>, ClientError> {
         let binding = session.binding.clone().ok_or_else(|| {
             Cause::InvalidResponse(format!("resumed session {} has no binding", self.id))
         })?;
+        let target = Arc::new(Target { session, binding });
         let mut cache = self.cache.lock();
         // Responses to concurrent resumes can arrive out of order.
-        if cache.as_ref().is_none_or(|cached| cached.session.epoch <= session.epoch) {
-            let status = BindingStatus::Working;
-            *cache = Some(Box::new(CachedBinding { session, binding: binding.clone(), status }));
+        if cache.as_ref().is_none_or(|cached| cached.target.session.epoch <= target.session.epoch) {
+            *cache = Some(CachedBinding { target: target.clone(), status: BindingStatus::Working });
         }
-        Ok(binding)
+        Ok(target)
     }
 
     /// Makes `binding` the working one again, unless it is outdated. Returns whether it did.
     fn clear_suspicion(&self, binding: &Binding) -> bool {
         let mut cache = self.cache.lock();
-        let cached = cache.as_mut().filter(|it| it.binding == *binding);
+        let cached = cache.as_mut().filter(|cached| cached.target.binding == *binding);
         let cached = cached.filter(|it| !matches!(it.status, BindingStatus::Rejected));
         cached.map(|it| it.status = BindingStatus::Working).is_some()
     }
@@ -244,7 +271,9 @@ impl SessionRoute {
     }
 
     fn set_status(&self, binding: &Binding, status: BindingStatus) {
-        if let Some(cached) = self.cache.lock().as_mut().filter(|it| it.binding == *binding) {
+        if let Some(cached) =
+            self.cache.lock().as_mut().filter(|cached| cached.target.binding == *binding)
+        {
             cached.status = status;
         }
     }

@@ -36,6 +36,7 @@ mod guest;
 mod guest_route;
 mod inspection;
 mod resume;
+mod rollback_watch;
 mod wait;
 
 pub use client::Client;
@@ -44,4 +45,5 @@ pub use error::{Cause, ClientError, Outcome};
 pub use guest::{Guest, GuestRead};
 #[doc(hidden)]
 pub use resume::CompletedResume;
+pub use rollback_watch::RollbackWatch;
 pub use sandplane_protocol::guest::Device;

@@ -43,7 +43,7 @@ impl Client {
         let send_attempt = |url, timeout| self.send_resume(&request, &eviction_count, url, timeout);
         let response = self.run_attempts(&request.method, Latency::Restore, send_attempt).await?;
         publish_event(|| CompletedResume(request_id));
-        decode_json(response)
+        decode_json(response).inspect(|session| self.watched_sessions.record_session(session))
     }
 
     /// Sends one attempt. `eviction_count` is the highest that any attempt of the call has received.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Epoch, Generation, Incarnation, LogIndex, RecordHint, SessionId, SessionLineage,
@@ -13,81 +13,117 @@ use crate::{
 };
 
 /// The state toward which a host drives a VM.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub enum Intent {
     /// Create the VM from the saved snapshot or the template, and keep it frozen.
+    #[tag(1)]
     Restore,
     /// Run the VM and admit guest requests.
+    #[tag(2)]
     Serve {
         /// Whether the coordinator has recorded that the host serves this epoch.
+        #[tag(1)]
         is_confirmed: bool,
     },
     /// Freeze the VM and upload its final snapshot.
+    #[tag(3)]
     Evict {
         /// The eviction that a completion or refusal must name.
+        #[tag(1)]
         attempt: Attempt,
         /// `false`: the host refuses if the VM was used within the idle timeout.
+        #[tag(2)]
         is_forced: bool,
     },
     /// Keep the VM frozen, and report that it exists.
+    #[tag(4)]
     Hold,
     /// Stop any upload and destroy the VM. This never changes back.
+    #[tag(5)]
     Retire,
 }
 
 /// The committed state of one VM. A VM without an assignment is frozen and kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Assignment {
     /// The VM's session.
+    #[tag(1, required)]
     pub session: SessionId,
     /// The VM.
+    #[tag(2)]
     pub vm: VmId,
     /// The session's epoch.
+    #[tag(3)]
     pub epoch: Epoch,
     /// The host incarnation under whose lease the VM may run.
+    #[tag(4)]
     pub incarnation: Incarnation,
     /// What the host must do.
+    #[tag(5, required)]
     pub intent: Intent,
     /// Whether the VM is being drained, and no client waits for that. The VM may then serve while most
     /// of its data is uploaded and read back.
+    #[tag(6)]
     pub is_drain: bool,
     /// The epoch of a drain's eviction that a return has interrupted. Its work continues.
+    #[tag(7)]
     pub deferred_drain_epoch: Option<Epoch>,
     /// Whether that drain waits for [`VmEvent::DrainReady`](crate::VmEvent::DrainReady).
+    #[tag(8)]
     pub awaits_drain_readiness: bool,
     /// The eviction that was in progress when the VM's lease expired, if the intent is `Hold`.
+    #[tag(9)]
     pub suspended_eviction: Option<Attempt>,
     /// The VM's size.
+    #[tag(10, required)]
     pub size: VmSize,
     /// The session's saved snapshot.
+    #[tag(11)]
     pub saved: Option<SnapshotRef>,
     /// The session's base image.
+    #[tag(12)]
     pub template: Option<SnapshotRef>,
     /// The platform of the session's VMs, or `None` for stand-in VMs.
+    #[tag(13)]
     pub platform: Option<VmPlatform>,
     /// See [`SessionLineage::first_epoch`].
+    #[tag(14)]
     pub first_epoch: Epoch,
     /// The client's labels. Empty for a retired VM.
+    #[tag(15)]
     pub metadata: BTreeMap<String, String>,
     /// Whether `saved` may be damaged, so that the next snapshot must write every page that the VM
     /// holds.
+    #[tag(16)]
     pub is_rewrite_required: bool,
+    /// Whether the restore must first read all of `saved` from the store, because its activation gives
+    /// up a VM that can hold the only intact copy of a page.
+    #[tag(27)]
+    pub is_verification_required: bool,
     /// Log index of the latest checkpoint request that no saved snapshot covers.
+    #[tag(17)]
     pub pending_checkpoint: Option<LogIndex>,
     /// Replaces the cluster's idle timeout.
+    #[tag(18)]
     pub idle_timeout: Option<Duration>,
     /// See [`SessionLineage::idle_timeout_version`].
+    #[tag(19)]
     pub idle_timeout_version: Generation,
     /// Log index of the latest resume, which counts as activity.
+    #[tag(20)]
     pub resume_index: LogIndex,
     /// The latest incarnation that reported the VM as absent.
+    #[tag(21)]
     pub absent_in: Option<Incarnation>,
     /// The recorded number of guest reboots in this VM.
+    #[tag(22)]
     pub vm_reboot_count: u64,
     /// Set if the latest rollback continued on this VM. A VM that it discarded can have a higher id, so
     /// the store must have this hint before any later manifest. Also set if `is_rollback_unconfirmed`.
+    #[tag(23)]
     pub rollback_hint: Option<Box<RecordHint>>,
     /// Whether the VM may run only once the store has `rollback_hint`.
+    #[tag(24)]
     pub is_rollback_unconfirmed: bool,
 }
 
@@ -127,13 +163,16 @@ impl Assignment {
 ///
 /// The absence of a VM means nothing. A host applies updates only in ascending order of `index`,
 /// so a delayed `Restore` cannot follow that VM's retirement and no tombstone is needed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct AssignmentUpdate {
     /// The index that the host must have applied.
+    #[tag(1)]
     pub since_index: LogIndex,
     /// Log index of the host's latest assignment change.
+    #[tag(2)]
     pub index: LogIndex,
     /// The changed assignments.
+    #[tag(3)]
     pub assignments: Vec<Arc<Assignment>>,
 }
 

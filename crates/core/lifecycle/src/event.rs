@@ -1,5 +1,6 @@
 //! What a host tells the coordinator about its VMs.
 
+use sandplane_encoding::Numbered;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -7,67 +8,92 @@ use crate::{
 };
 
 /// An event of one VM. The host repeats it until the VM's assignment makes it obsolete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct VmReport {
     /// The VM's session.
+    #[tag(1, required)]
     pub session: SessionId,
     /// The VM.
+    #[tag(2)]
     pub vm: VmId,
     /// The epoch of the host's assignment, or the epoch at which an unassigned VM was created.
+    #[tag(3)]
     pub epoch: Epoch,
     /// What the host observed.
+    #[tag(4, required)]
     pub event: VmEvent,
 }
 
 /// Something that a host observed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub enum VmEvent {
     /// The VM is restored and frozen.
+    #[tag(1)]
     Restored,
     /// The VM could not be restored.
+    #[tag(2)]
     RestoreFailed(RestoreFailure),
     /// The VM runs and admits requests under the reported epoch.
+    #[tag(3)]
     Serving,
     /// The VM had no activity for the idle timeout.
+    #[tag(4)]
     Idle {
         /// The latest resume that the host counted as activity.
+        #[tag(1)]
         resume_index: LogIndex,
     },
     /// The VM was used after it was reported idle.
+    #[tag(5)]
     EvictionRefused(Attempt),
     /// A snapshot is completely in the object store.
+    #[tag(6)]
     SnapshotStored(StoredSnapshot),
     /// The reporting incarnation holds the VM, frozen.
+    #[tag(7)]
     Present,
     /// The VM's process has verifiably ended, and no upload of it is in flight.
+    #[tag(8)]
     Exited,
     /// The host has the VM but no assignment for it.
+    #[tag(9)]
     Unassigned(VmContents),
     /// The retired VM is not on the host.
+    #[tag(10)]
     Destroyed {
         /// `false`: the host saw neither its process nor its exit, so it may still run under an earlier lease.
+        #[tag(1)]
         was_found: bool,
     },
     /// The reporting incarnation has found the VM's process, which has not confirmed a freeze. It
     /// may be stopped, or run until the deadline of its previous lease.
+    #[tag(11)]
     Located,
     /// The host could not verify stored data of the VM's session.
+    #[tag(12)]
     DamageFound,
     /// The reporting incarnation searched for the VM and did not find it. The VM may still run under
     /// an earlier lease.
+    #[tag(13)]
     Absent,
     /// The guest booted again from its disk.
+    #[tag(14)]
     Rebooted {
         /// Number of reboots since the VM was created.
+        #[tag(1)]
         count: u64,
     },
     /// Like [`Self::Exited`], with the cause that the driver reported.
+    #[tag(15)]
     ExitedWithReason(ExitReason),
     /// The VM's process has ended, and an upload that outlives it delays [`Self::Exited`].
+    #[tag(16)]
     Exiting,
     /// Most data of a VM whose drain is deferred has been uploaded and read back.
+    #[tag(17)]
     DrainReady,
     /// The VM is frozen for its eviction, and the pages of several captures in a row were unreadable.
+    #[tag(18)]
     Unsavable,
 }
 

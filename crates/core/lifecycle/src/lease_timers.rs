@@ -10,8 +10,8 @@ use std::time::Duration;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    ClusterState, Command, Generation, Host, HostId, Incarnation, Instant, Lease, LeaseId,
-    LeaseState, LogIndex, Term, Timeouts,
+    ClusterState, Command, Generation, Host, HostCommand, HostId, Incarnation, Instant, Lease,
+    LeaseId, LeaseState, LogIndex, Term, Timeouts,
 };
 
 /// Confirmations by a slow but working quorum are never this far apart, times its slowdown. If they
@@ -222,7 +222,7 @@ impl LeaseTimers {
             && !is_bug_planted("r21_recorded_silence_outlives_renewal");
         if lease.state != LeaseState::Live || may_expire || is_recorded {
             let lease = LeaseId::new(host, host.incarnation(), lease);
-            return GrantDecision::RenewFirst(Command::RenewLease(lease));
+            return GrantDecision::RenewFirst(Command::Host(HostCommand::RenewLease(lease)));
         }
         (timer.started_at, timer.first_denied_at, timer.was_heard) = (now, None, true);
         GrantDecision::Granted
@@ -329,11 +329,19 @@ impl LeaseTimers {
             let id = LeaseId::new(host, incarnation, lease);
             if let Some((state, _)) = transitions.rfind(|&(_, time)| time <= now) {
                 timer.is_expiry_proposed |= state >= LeaseState::Expired;
-                commands.push(Command::DegradeLease { lease: id, term: self.term, state });
+                commands.push(Command::Host(HostCommand::DegradeLease {
+                    lease: id,
+                    term: self.term,
+                    state,
+                }));
             } else if record_time.is_some_and(|time| time <= now) {
                 timer.is_expiry_proposed = true;
                 let silence = counted.get_silence(now);
-                commands.push(Command::RecordSilence { lease: id, term: self.term, silence });
+                commands.push(Command::Host(HostCommand::RecordSilence {
+                    lease: id,
+                    term: self.term,
+                    silence,
+                }));
             }
             timers.check_at = timers.check_at.into_iter().chain(next_time).chain(record_time).min();
         }

@@ -14,6 +14,7 @@ mod counters;
 mod event;
 mod host_lease;
 mod lease_timers;
+mod legacy;
 mod lineage;
 mod names;
 mod snapshot;
@@ -25,11 +26,12 @@ mod vm;
 
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, BindingBasis, CallId, ClusterState, Command, Effect, FoundManifest, FoundSnapshot,
-    Host, Integrity, Lease, LeaseId, LeaseState, NewSession, Outcome, RecordHint, RecoveryPhase,
+    Accepted, BindingBasis, CallId, CatalogCommand, ClusterState, Command, Effect, FoundManifest,
+    FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand, Lease, LeaseId, LeaseState,
+    NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand, RecoveryPhase,
     RecoveryStep, Refusal, Registration, ResumeFence, ResumeOptions, ResumeStage, Retention,
-    RulesVersion, SavedSnapshot, SearchResult, Session, SessionEvent, SessionSpec, StartFailure,
-    StoreId, Template, TemplateDamage, VmInventory,
+    RulesVersion, SavedSnapshot, SearchResult, Session, SessionCommand, SessionEvent, SessionSpec,
+    StartFailure, StoreCommand, StoreId, Template, TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{
@@ -38,6 +40,7 @@ pub use event::{
 };
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
+pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
@@ -50,5 +53,5 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, RequestTicket, UploadPlan, UploadPriority, VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UploadPlan, UploadPriority, VmMachine,
 };

@@ -228,6 +228,9 @@ pub struct Host {
     pub health: HostHealth,
     /// Number of VMs that are assigned, and neither destroyed nor lost.
     pub vm_count: u64,
+    /// Number of lost VMs for which its restarted agent has yet to search. They delay a drain.
+    #[serde(default)]
+    pub unconfirmed_vm_count: u64,
 }
 
 /// Response of `GET /v1/hosts`.

@@ -45,6 +45,9 @@ pub struct HistoryEvent {
 /// Response of `GET /v1/overview`: the answering replica's view, which needs no quorum.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
+    /// What is wrong, errors first. It is empty for a healthy cluster.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
     /// Whether the answering replica is not ready, so that `sessions` and `hosts` may be outdated.
     #[serde(default)]
     pub is_stale: bool,
@@ -60,6 +63,9 @@ pub struct Overview {
     /// The number of `dead` sessions that a client has deleted.
     #[serde(default)]
     pub deleted_count: u64,
+    /// The number of sessions, in any state, whose resume needs `allow_rollback`.
+    #[serde(default)]
+    pub rollback_required_count: u64,
     /// All hosts, in ascending order of id.
     pub hosts: Vec<Host>,
     /// All replicas, in ascending order of id.
@@ -76,6 +82,44 @@ impl Overview {
     pub fn has_quorum(&self) -> bool {
         let is_ready = |replica: &&Replica| replica.status.is_some_and(|status| status.is_ready);
         self.replicas.iter().filter(is_ready).count() > self.replicas.len() / 2
+    }
+}
+
+/// Something that needs an operator's attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// Names the kind of problem, such as `no_quorum` or `hosts_silent`.
+    pub code: String,
+    /// Whether `fleet status` fails.
+    pub severity: Severity,
+    /// The cause, and the remedy if there is one.
+    pub message: String,
+}
+
+/// How serious a [`Problem`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// `fleet status` exits with 1.
+    Error,
+    /// `fleet status` prints it, and can still exit with 0.
+    Warning,
+}
+
+impl Problem {
+    /// Creates a problem.
+    pub fn new(severity: Severity, code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { code: code.into(), severity, message: message.into() }
+    }
+
+    /// Creates a problem with [`Severity::Error`].
+    pub fn error(code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self::new(Severity::Error, code, message)
+    }
+
+    /// Creates a problem with [`Severity::Warning`].
+    pub fn warning(code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self::new(Severity::Warning, code, message)
     }
 }
 

@@ -12,6 +12,7 @@ pub mod json;
 mod limit;
 pub mod node;
 pub mod proxy;
+pub mod response_fence;
 pub mod resume_fence;
 pub mod rpc;
 pub mod server;

@@ -69,6 +69,9 @@ pub const CALLER_FORWARDED_HOST: HeaderName = HeaderName::from_static("sandplane
 /// received events in the query parameter `event_count`. Otherwise the command's next stream repeats
 /// the output.
 pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-confirmation-path");
+/// On a `Connect`: the position in the command's output from which the stream repeats it, confirmed or
+/// not. On a command's stream: a value that repeats all output of that stream.
+pub const REPLAY_OFFSET_HEADER: HeaderName = HeaderName::from_static("sandplane-replay-offset");
 /// Set on a download without `Content-Length`: the size of the file at its start, if that is known.
 pub const FILE_SIZE_HEADER: HeaderName = HeaderName::from_static("sandplane-file-size");
 

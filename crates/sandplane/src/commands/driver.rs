@@ -33,6 +33,8 @@ enum RestoreModeName {
     Lazy,
     /// Load every page before a VM runs
     Eager,
+    /// Eager, also on a file system that cannot sync each write, where a failed writeback ends a VM
+    EagerBuffered,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -46,7 +48,7 @@ enum ConfinementName {
 /// A template resumes only on hosts whose accelerator and machine type equal those of its build.
 #[derive(Args)]
 pub(crate) struct QemuArguments {
-    /// The QEMU executable
+    /// The QEMU executable; a host needs version 10.0 or later
     #[arg(long, env = "SANDPLANE_QEMU_PROGRAM", value_name = "FILE", default_value = QemuSettings::default().program.into_os_string())]
     qemu_program: PathBuf,
     /// Whether QEMU is confined
@@ -123,6 +125,7 @@ impl DriverArguments {
             RestoreModeName::Auto => None,
             RestoreModeName::Lazy => Some(RestoreMode::Lazy),
             RestoreModeName::Eager => Some(RestoreMode::Eager),
+            RestoreModeName::EagerBuffered => Some(RestoreMode::EagerBuffered),
         };
         let settings = self.qemu.get_settings();
         let platform = settings.get_host_platform()?;

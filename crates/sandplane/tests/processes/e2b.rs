@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::Path;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::{HeaderMap, Request, StatusCode};
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::ClientConfig;
@@ -19,7 +19,7 @@ use sandplane_runtime_tokio::{ServerOptions, create_runtime, serve, serve_with_o
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tower::ServiceExt;
 
 use crate::support::{MIB, TestCluster, WAIT_TIMEOUT, create_command, generate_bytes, wait_until};
@@ -924,6 +924,45 @@ async fn input_stream_pauses_for_longer_than_the_client_timeout() {
     let mut status_line = [0; 12];
     client.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
+}
+
+#[tokio::test]
+async fn answers_of_a_vm_end_once_the_adapter_has_seen_its_rollback() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let templates = json!({ "templates": adapter.cluster.client.list_templates().await.unwrap() });
+    let (arrival, release) = (Arc::new(Notify::new()), Arc::new(Semaphore::new(0)));
+    let routes = |mut session: Value| {
+        let (arrival, release) = (arrival.clone(), release.clone());
+        let read_data =
+            async move { release.acquire().await.map(|_| "stale").map_err(|_| "closed") }.shared();
+        let late_body = read_data.clone();
+        let send_body_late = async || ([AGENT_HEADER], Body::from_stream(stream::once(late_body)));
+        let send_head_late = async move || {
+            arrival.notify_one();
+            ([AGENT_HEADER], read_data.await)
+        };
+        (session["epoch"], session["rollback_count"]) = (json!(1000), json!(1));
+        Router::new()
+            .route("/v1/templates", get(Json(templates)))
+            .route("/late-body", get(send_body_late))
+            .route("/late-head", get(send_head_late))
+            .route("/v1/sessions/{id}/resume", post(Json(session)))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), routes).await;
+    let request = Request::get("/late-body")
+        .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+        .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap());
+    let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+    let observe_rollback = async {
+        arrival.notified().await;
+        assert!(adapter.call_sandbox("POST", &sandbox, "/connect").await.status < 300);
+        release.add_permits(1);
+    };
+    let (reply, ()) =
+        tokio::join!(adapter.call_agent("GET /late-head", &sandbox), observe_rollback);
+    reply.expect_error(502, "a rollback has replaced the VM");
+    read_body(response.unwrap().into_body(), MIB).await.unwrap_err();
 }
 
 #[tokio::test]

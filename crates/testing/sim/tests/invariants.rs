@@ -78,7 +78,7 @@ impl Fixture {
             eviction_grace_period: SECOND,
             checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
         };
-        let Action::Destroy(permit) = machine.next_action(&view) else {
+        let Some(Action::Destroy(permit)) = machine.next_actions(&view).pop() else {
             panic!("expected Destroy")
         };
         self.cluster.get_vms(1).create_driver(runtime).destroy_vm(&permit).await.unwrap();

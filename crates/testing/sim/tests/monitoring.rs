@@ -154,6 +154,39 @@ fn overview_of_a_replica_that_is_cut_off_is_used_only_if_there_is_no_other() {
 }
 
 #[test]
+fn overview_reports_a_dead_host_until_it_is_drained() {
+    run_cluster(async |cluster, client, id| {
+        let list_codes = async || {
+            let problems = client.get_overview().await.unwrap().problems;
+            Vec::from_iter(problems.into_iter().map(|problem| problem.code))
+        };
+        let epoch = client.get_session(id).await.unwrap().epoch;
+        client.checkpoint_session(id, epoch).await.unwrap();
+        assert_eq!(list_codes().await, [""; 0]);
+
+        cluster.allow_lease_expiry();
+        cluster.kill_node(HOST);
+        for (state, expected_codes) in [
+            (HostState::Suspect, &["no_live_host", "hosts_silent"][..]),
+            (HostState::Lost, &["no_live_host", "hosts_silent", "rollback_required"]),
+        ] {
+            while client.list_hosts().await.unwrap()[0].state != state {
+                cluster.world().sleep(SECOND / 10).await;
+            }
+            assert_eq!(list_codes().await, expected_codes, "{state}");
+        }
+        assert_eq!(client.get_overview().await.unwrap().rollback_required_count, 1);
+
+        let host = client.list_hosts().await.unwrap().remove(0);
+        client.drain_host(&host.id, host.generation).await.unwrap();
+        assert_eq!(list_codes().await, ["no_live_host", "rollback_required"]);
+        cluster.start_node(HOST);
+        cluster.world().sleep(30 * SECOND).await;
+        assert_eq!(list_codes().await, [""; 0]);
+    });
+}
+
+#[test]
 fn overview_names_the_replica_for_whose_floor_the_others_wait() {
     run_cluster(async |cluster, client, _| {
         cluster.allow_lease_expiry();

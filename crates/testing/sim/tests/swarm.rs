@@ -28,13 +28,6 @@ fn short_sweep_passes_and_matches_single_runs() {
     assert_eq!(run_seed(23), reports[23]);
 }
 
-/// A change of the simulated code gives the seed another run, so a pass does not show a fix.
-#[test]
-#[should_panic(expected = "good_copy_not_saved")]
-fn incomplete_rewrite_stores_every_held_page() {
-    assert_eq!(Plan::generate(64_015_809).run(&RunOptions::default()).violations, []);
-}
-
 #[test]
 fn timeline_covers_every_kind_of_node_and_does_not_change_the_run() {
     let plan = Plan::generate(1);

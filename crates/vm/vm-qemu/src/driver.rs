@@ -8,12 +8,14 @@ use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
 
 use crate::arguments::{MachineConfig, StartMode};
 use crate::error::describe_failure;
-use crate::machine::{Machine, create_memory_file};
+use crate::machine::{Machine, QemuVersion, create_memory_file};
 use crate::supervisor::{SupervisorConfig, probe_fuse};
 use crate::{QemuError, QemuSettings, RestoreMode};
 
 const PROBE_DEVICE_BYTES: u64 = 16 << 20;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The oldest release that is known to survive a `stop` that meets the guest's request to suspend.
+const MIN_HOST_VERSION: QemuVersion = QemuVersion { major: 10, minor: 0 };
 
 /// Checks that QEMU saves and loads a machine with `settings`, and opens a driver whose VMs are
 /// QEMU guests.
@@ -27,14 +29,23 @@ pub async fn open_qemu_driver(
 ) -> Result<ProcessDriver, VmError> {
     let platform = settings.get_host_platform()?;
     let settings = settings.resolve_program()?;
-    probe_qemu(&settings).await?;
+    let version = probe_qemu(&settings).await?;
+    if version < MIN_HOST_VERSION {
+        return Err(QemuError::InvalidInput(format!(
+            "{} is QEMU {version}, and a host needs {MIN_HOST_VERSION} or later, because an older one \
+             can abort when a guest is frozen; on Debian 12, install qemu-system-x86 from \
+             bookworm-backports, or run templates/unpack-qemu and set --qemu-program",
+            settings.program.display()
+        ))
+        .into());
+    }
     if !settings.is_confined {
         tracing::warn!(
             "QEMU is not confined, so it can read this user's keys and other VMs' files"
         );
     }
     let restore_mode = match (restore_mode, probe_fuse()) {
-        (Some(RestoreMode::Eager), _) => RestoreMode::Eager,
+        (Some(mode @ (RestoreMode::Eager | RestoreMode::EagerBuffered)), _) => mode,
         (_, Ok(())) => RestoreMode::Lazy,
         (Some(RestoreMode::Lazy), Err(error)) => {
             return Err(describe_failure("mount FUSE, which lazy restores need")(error).into());
@@ -52,9 +63,13 @@ pub async fn open_qemu_driver(
     ProcessDriver::open(config).await
 }
 
-/// Checks that QEMU saves and loads a machine. The error says if only the confinement prevents that.
-pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<(), QemuError> {
-    let Err(error) = migrate_empty_machine(settings).await else { return Ok(()) };
+/// Checks that QEMU saves and loads a machine, and returns its version. The error says if only the
+/// confinement prevents that.
+pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<QemuVersion, QemuError> {
+    let error = match migrate_empty_machine(settings).await {
+        Ok(version) => return Ok(version),
+        Err(error) => error,
+    };
     let unconfined = QemuSettings { is_confined: false, ..settings.clone() };
     let may_be_denied = settings.is_confined && error.kind() != io::ErrorKind::TimedOut;
     let action = match may_be_denied && migrate_empty_machine(&unconfined).await.is_ok() {
@@ -64,7 +79,7 @@ pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<(), QemuError>
     Err(describe_failure(action)(error))
 }
 
-async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<()> {
+async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<QemuVersion> {
     let files = [create_memory_file()?, create_memory_file()?];
     files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES))?;
     let start_machine = async |start_mode| {
@@ -76,7 +91,8 @@ async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<()> {
     let save_and_load = async {
         let (mut source, mut destination) =
             tokio::try_join!(start_machine(StartMode::Empty), start_machine(StartMode::Incoming))?;
-        destination.load_state(&source.save_state().await?).await
+        destination.load_state(&source.save_state().await?).await?;
+        source.query_version().await
     };
     tokio::time::timeout(PROBE_TIMEOUT, save_and_load).await?
 }

@@ -50,6 +50,19 @@ pub(crate) enum GuestCondition {
     PossiblyHalted,
 }
 
+/// A release of QEMU.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+pub(crate) struct QemuVersion {
+    pub(crate) major: u32,
+    pub(crate) minor: u32,
+}
+
+impl std::fmt::Display for QemuVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}.{}", self.major, self.minor)
+    }
+}
+
 /// A guest, which starts stopped. No method may be cancelled while the machine is still used.
 pub(crate) struct Machine {
     pub(crate) ports: Arc<Ports>,
@@ -171,12 +184,18 @@ impl Machine {
         self.ports.iter().for_each(SerialPort::pause);
         loop {
             self.execute("stop", json!({})).await?;
-            // QEMU neither stops nor saves a suspended guest, and an alarm would start it.
-            if self.query_status().await? != "suspended" {
+            // A suspended guest has reset its ports, so it is woken before it is saved. Its status is
+            // `paused` now, unless its request has met the `stop`.
+            if self.query_status().await? != "suspended" && !self.qmp.events.borrow().is_suspended {
                 return Ok(());
             }
+            self.execute("cont", json!({})).await?;
             self.wake_guest().await;
         }
+    }
+
+    pub(crate) async fn query_version(&mut self) -> io::Result<QemuVersion> {
+        Ok(serde_json::from_value(self.execute("query-version", json!({})).await?["qemu"].take())?)
     }
 
     async fn query_status(&mut self) -> io::Result<Value> {

@@ -21,6 +21,8 @@ pub(crate) struct Events {
     pub(crate) has_guest_shut_down: bool,
     /// Rises when the guest resets its ports to suspend, which drops the bytes in their rings.
     pub(crate) port_reset_count: u64,
+    /// The guest has suspended to RAM, and has not been woken since.
+    pub(crate) is_suspended: bool,
     port_state: Option<PortState>,
 }
 
@@ -43,6 +45,7 @@ impl Events {
             (_, Woken) | (Some(Open), Open) | (Some(Open | Closed), Closed)
         );
         self.port_reset_count += u64::from(is_reset);
+        self.is_suspended &= !matches!(state, Woken);
     }
 }
 
@@ -135,6 +138,7 @@ async fn read_messages(
             (Some("SHUTDOWN"), data) if data["guest"] == true => {
                 events.send_modify(|it| it.has_guest_shut_down = true);
             }
+            (Some("SUSPEND"), _) => events.send_modify(|events| events.is_suspended = true),
             (Some(name @ ("WAKEUP" | "VSERPORT_CHANGE")), data) => {
                 let state = match name {
                     "WAKEUP" => PortState::Woken,

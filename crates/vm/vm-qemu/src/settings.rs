@@ -40,6 +40,10 @@ pub enum RestoreMode {
     Lazy,
     /// Through copies. Every page is loaded first, and a capture compares all of them.
     Eager,
+    /// Like `Eager`, also on a file system that cannot sync each write. That serves hosts without
+    /// FUSE on such a file system, and is never the default, because a failed writeback then ends
+    /// the VM. See `journal/bugs/eager-guest-ends-on-volatile-overlayfs.md`.
+    EagerBuffered,
 }
 
 /// Settings of a template build or of a host.

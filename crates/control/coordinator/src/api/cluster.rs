@@ -6,19 +6,22 @@ use axum::Json;
 use axum::extract::State;
 use hex::FromHex;
 use http::StatusCode;
-use sandplane_lifecycle::{Command, ManifestDigest, SnapshotOrigin, SnapshotRef, Template, VmSize};
+use sandplane_lifecycle::{
+    CatalogCommand, ManifestDigest, SnapshotOrigin, SnapshotRef, Template, VmSize,
+};
 use sandplane_protocol::json::JsonBody;
 use sandplane_protocol::server::encode_metrics;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
 use super::commit;
-use crate::abandoned_uploads::check_upload_after_restore;
+use crate::controllers::recovery::store_records::check_upload_after_restore;
+use crate::controllers::recovery::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
+use crate::controllers::recovery::store_witnesses::check_replica_store;
+use crate::controllers::recovery::wait_for_engine;
+use crate::handle::get_cluster_id;
 use crate::metrics::collect_metrics;
-use crate::node::{Node, get_cluster_id};
-use crate::recovery::wait_for_engine;
-use crate::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
-use crate::store_witnesses::check_replica_store;
+use crate::node::Node;
 
 /// List all templates.
 #[utoipa::path(
@@ -66,7 +69,7 @@ pub(super) async fn add_template(
     };
     check_upload_after_restore(&node, &request.name, request.upload_id).await?;
     check_upload_is_stored(&node, &template).await?;
-    let accepted = commit(&node, Command::AddTemplate(template.clone())).await?;
+    let accepted = commit(&node, CatalogCommand::AddTemplate(template.clone())).await?;
     write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }

@@ -122,6 +122,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
         is_draining: host.is_draining(),
         is_shutdown_drain: host.is_shutdown_drain(),
         health: host.health(),
-        vm_count: host.vm_count(),
+        vm_count: host.vm_count() - host.count_unconfirmed_vms(),
+        unconfirmed_vm_count: host.count_unconfirmed_vms(),
     }
 }

@@ -14,11 +14,12 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
-use crate::host_stores::run_host_challenge;
-use crate::host_verification::verify_from_any_replica;
+use crate::controllers::recovery::host_stores::run_host_challenge;
+use crate::controllers::recovery::read_recovered_state;
+use crate::handle::get_cluster_id;
 use crate::hosts::get_identity;
-use crate::node::{Node, get_cluster_id};
-use crate::recovery::read_recovered_state;
+use crate::hosts::verification::verify_from_any_replica;
+use crate::node::Node;
 
 /// Export the coordinators' state, with every command that was acknowledged before the call.
 #[utoipa::path(

@@ -13,6 +13,7 @@ use sandplane_lifecycle::{Session, SessionId, SessionState};
 use sandplane_protocol::api::Binding;
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Body, Request, Response};
@@ -44,7 +45,8 @@ pub(super) async fn proxy_guest_request(
     let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
     release_slots();
     let binding = session.binding.expect("an active session has a binding");
-    let result = forward_request(&node, &path.id, binding, request).await;
+    let fence = create_fence(node.clone(), path.id.clone(), session.rollback_count);
+    let result = forward_request(&node, &path.id, binding, fence, request).await;
     if active_epoch == Some(session.epoch) {
         return result;
     }
@@ -57,6 +59,14 @@ pub(super) async fn proxy_guest_request(
         ErrorCode::NotForwarded.with_message(format_args!(
             "the session was resumed, but its guest did not receive the request: {error}"
         ))
+    })
+}
+
+/// Returns a fence that closes once this replica has applied a rollback beyond `rollback_count`.
+fn create_fence(node: Arc<Node>, id: SessionId, rollback_count: u64) -> ResponseFence {
+    ResponseFence::new(move || {
+        let session = node.read(|state| state.get_session(&id));
+        session.is_some_and(|session| session.rollback_count() > rollback_count)
     })
 }
 
@@ -85,6 +95,7 @@ async fn forward_request(
     node: &Node,
     id: &SessionId,
     binding: Binding,
+    fence: ResponseFence,
     request: Request,
 ) -> Result<Response, ApiError> {
     let permit = node.admission.guest_requests.admit_request()?;
@@ -97,11 +108,14 @@ async fn forward_request(
     )
     .await
     {
-        Either::Left((Ok(mut response), _)) => {
+        Either::Left((Ok(response), _)) => {
+            let mut response = fence.guard_response(response)?;
             if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
                 let limits = vec![node.admission.guest_requests.limit.clone()];
                 node.runtime.spawn_detached(
-                    tunnel.relay(node.runtime.clone(), limits, || true).map(move |()| drop(permit)),
+                    tunnel
+                        .relay(node.runtime.clone(), limits, move || fence.is_open())
+                        .map(move |()| drop(permit)),
                 );
                 return Ok(rewrite_response(response));
             }

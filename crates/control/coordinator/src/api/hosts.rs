@@ -5,14 +5,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::{HeaderMap, StatusCode};
-use sandplane_lifecycle::{Command, HostId};
+use sandplane_lifecycle::{Command, HostCommand, HostId};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::parse_request_id;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
 use super::conversions::{to_api_error, to_api_host};
-use crate::log_check::check_before_drain;
+use crate::controllers::recovery::log_check::check_before_drain;
 use crate::node::Node;
 
 type HostResponse = Result<(StatusCode, Json<api::Host>), ApiError>;
@@ -41,8 +41,14 @@ pub(super) async fn drain_host(
     JsonBody(api::ExpectedGeneration { generation }): JsonBody<api::ExpectedGeneration>,
 ) -> HostResponse {
     let command = match parse_request_id(&headers)? {
-        Some(request_id) => Command::ClaimDrain(id.clone(), generation, request_id),
-        None => Command::SetDraining { host: id.clone(), generation, is_draining: true },
+        Some(request_id) => {
+            Command::Host(HostCommand::ClaimDrain(id.clone(), generation, request_id))
+        }
+        None => Command::Host(HostCommand::SetDraining {
+            host: id.clone(),
+            generation,
+            is_draining: true,
+        }),
     };
     check_before_drain(&node, &id).await?;
     update_host(&node, &id, command, StatusCode::ACCEPTED).await
@@ -58,11 +64,11 @@ pub(super) async fn undrain_host(
     Checked(Path(id)): Checked<Path<HostId>>,
     JsonBody(request): JsonBody<api::ExpectedGeneration>,
 ) -> HostResponse {
-    let command = Command::SetDraining {
+    let command = Command::Host(HostCommand::SetDraining {
         host: id.clone(),
         generation: request.generation,
         is_draining: false,
-    };
+    });
     update_host(&node, &id, command, StatusCode::ACCEPTED).await
 }
 
@@ -76,8 +82,13 @@ pub(super) async fn confirm_host_lost(
     Checked(Path(id)): Checked<Path<HostId>>,
     JsonBody(request): JsonBody<api::ExpectedIncarnation>,
 ) -> HostResponse {
-    update_host(&node, &id, Command::ConfirmLost(id.clone(), request.incarnation), StatusCode::OK)
-        .await
+    update_host(
+        &node,
+        &id,
+        Command::Host(HostCommand::ConfirmLost(id.clone(), request.incarnation)),
+        StatusCode::OK,
+    )
+    .await
 }
 
 async fn update_host(

@@ -13,6 +13,7 @@ use sandplane_protocol::inspection::{
 use sandplane_protocol::json::Checked;
 
 use super::conversions::{to_api_error, to_api_host};
+use super::problems::list_problems;
 use crate::history::{TimedEvent, merge_events};
 use crate::node::Node;
 use crate::peers::{GetStatus, ListEvents, query_replicas};
@@ -55,7 +56,7 @@ fn to_api_event(TimedEvent { unix_millis, event }: TimedEvent) -> HistoryEvent {
     }
 }
 
-/// Get session counts, hosts, replicas and resume percentiles. This needs no quorum.
+/// Get problems, session counts, hosts, replicas and resume percentiles. This needs no quorum.
 #[utoipa::path(
     get, path = "/v1/overview",
     responses((status = 200, description = "The overview", body = Overview), (status = "default", description = "Error", body = ApiError))
@@ -78,18 +79,21 @@ pub(super) async fn get_overview(
         query_replicas(&node, &GetStatus).await.into_iter().map(to_api_replica).collect();
     let cluster = node.read(Clone::clone);
     let count_sessions = |&state| (state, cluster.count_sessions(state) as u64);
-    Ok(Json(Overview {
+    let overview = Overview {
+        problems: Vec::new(),
         is_stale: !node.can_commit(),
         // A backup keeps the mark until its recovery removes it.
         is_log_lost: cluster.is_log_lost() && cluster.recovery_phase().is_none(),
         is_recovering: cluster.recovery_phase().is_some(),
         deleted_count: cluster.count_deleted_sessions() as u64,
+        rollback_required_count: cluster.count_rollback_required_sessions() as u64,
         are_resumes_partial: complete_count < node.config.replica.peers.len(),
         sessions: SessionState::ALL.iter().map(count_sessions).collect(),
         hosts: cluster.hosts().map(to_api_host).collect(),
         replicas,
         resumes: compute_percentiles(durations),
-    }))
+    };
+    Ok(Json(Overview { problems: list_problems(&overview), ..overview }))
 }
 
 fn compute_percentiles(mut durations: Vec<Duration>) -> Option<ResumePercentiles> {

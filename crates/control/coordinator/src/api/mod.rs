@@ -10,6 +10,7 @@ mod fleet;
 mod guest_proxy;
 mod hosts;
 mod inspection;
+mod problems;
 mod resume;
 mod sessions;
 mod uploads;
@@ -105,6 +106,6 @@ async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
 }
 
 /// Commits a client's command. A refusal becomes the matching error response.
-async fn commit(node: &Node, command: Command) -> Result<Accepted, ApiError> {
+async fn commit(node: &Node, command: impl Into<Command>) -> Result<Accepted, ApiError> {
     node.propose(command).await?.map_err(to_api_error)
 }

@@ -10,8 +10,8 @@ use axum::response::IntoResponse;
 use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
-    Accepted, Attempt, CallId, ClusterState, Command, DeadReason, Refusal, ResumeFence,
-    ResumeOptions, Session, SessionId, SessionState,
+    Accepted, Attempt, CallId, ClusterState, DeadReason, Refusal, ResumeFence, ResumeOptions,
+    Session, SessionCommand, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
@@ -29,11 +29,11 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::recovery::log_check::check_before_start;
+use crate::controllers::recovery::record_hints::store_record_hint;
+use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
 use crate::hosts::bindings::BindingWatch;
-use crate::log_check::check_before_start;
 use crate::node::{Node, ReturnedBinding};
-use crate::record_hints::store_record_hint;
-use crate::recovery::{prepare_recovered_session, read_recovered_state};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -143,8 +143,12 @@ async fn make_active(
             (Err(error), _) => Err(error),
             (Ok(()), Some(refusal)) => Ok(Err(refusal)),
             (Ok(()), None) => {
-                node.propose(Command::FencedResume(id.clone(), request.options.clone(), fence))
-                    .await
+                node.propose(SessionCommand::Resume(
+                    id.clone(),
+                    request.options.clone(),
+                    Some(fence),
+                ))
+                .await
             }
         };
         let error = match outcome {
@@ -320,7 +324,9 @@ async fn hasten_drain_eviction(node: &Node, id: &SessionId) -> Option<Attempt> {
         assignments.find_map(|(_, assignment)| assignment.is_drain.then_some(assignment.epoch))
     })?;
     // The eviction ends without this too, so a failure only delays it.
-    if let Ok(Err(_refusal)) = node.propose(Command::HastenDrain(id.clone(), epoch)).await {
+    if let Ok(Err(_refusal)) =
+        node.propose(SessionCommand::ForceDrainEviction(id.clone(), epoch)).await
+    {
         return None;
     }
     let session = node.read(|state| state.get_session(id)).filter(|it| it.epoch() == epoch);

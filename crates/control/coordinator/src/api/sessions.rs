@@ -6,7 +6,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, NewSession, Refusal, SessionId, SessionSpec, SessionState};
+use sandplane_lifecycle::{
+    Command, DeadReason, NewSession, Outcome, Refusal, SessionCommand, SessionId, SessionSpec,
+    SessionState,
+};
 use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Body;
@@ -19,13 +22,15 @@ use super::conversions::{read_session, to_api_error, to_api_session};
 use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::recovery::log_check::check_before_start;
+use crate::controllers::recovery::read_recovered_state;
+use crate::controllers::recovery::record_hints::store_record_hint;
+use crate::controllers::recovery::store_witnesses::check_restored_store;
 use crate::node::Node;
-use crate::record_hints::store_record_hint;
-use crate::recovery::read_recovered_state;
-use crate::store_witnesses::check_restored_store;
-use crate::tombstones::{propose_creation, write_tombstone};
+use crate::tombstones::{has_tombstone, write_tombstone};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
+const MAX_LOOKUP_COUNT: usize = 3;
 const DEFAULT_PAGE_SIZE: u32 = 100;
 const MAX_PAGE_SIZE: u32 = 1000;
 
@@ -88,6 +93,25 @@ pub(super) async fn create_session(
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
 }
 
+/// Commits the creation of a session, unless its id belonged to one whose record was removed.
+async fn propose_creation(node: &Node, request: NewSession) -> Result<Outcome, ApiError> {
+    check_before_start(node, &request.id).await?;
+    check_restored_store(node, &request.id).await?;
+    for _ in 0..MAX_LOOKUP_COUNT {
+        let id = &request.id;
+        let (is_lookup_needed, removal_index) =
+            node.read(|state| (state.may_have_tombstone(id), state.get_required_lookup(id)));
+        if is_lookup_needed && has_tombstone(node, id).await? {
+            return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
+        }
+        match node.propose(SessionCommand::Create(request.clone(), removal_index)).await? {
+            Err(Refusal::StaleObservation) => {}
+            outcome => return Ok(outcome),
+        }
+    }
+    Err(ErrorCode::Unavailable.with_message("records were removed during each check of the id"))
+}
+
 /// Get a session. The read is linearizable, and is not activity.
 #[utoipa::path(
     get, path = "/v1/sessions/{id}", params(("id" = String, Path)),
@@ -145,7 +169,7 @@ pub(super) async fn evict_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    commit(&node, Command::Evict(id.clone(), request.epoch)).await?;
+    commit(&node, SessionCommand::Evict(id.clone(), request.epoch)).await?;
     Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
 }
 
@@ -164,7 +188,7 @@ pub(super) async fn checkpoint_session(
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<Json<api::Session>, ApiError> {
     reserve_wait(&node, &id, Priority::Upload)?;
-    let accepted = commit(&node, Command::Checkpoint(id.clone(), request.epoch)).await?;
+    let accepted = commit(&node, SessionCommand::Checkpoint(id.clone(), request.epoch)).await?;
     wait_for_checkpoint(&node, &id, accepted).await.map(Json)
 }
 
@@ -186,7 +210,11 @@ pub(super) async fn set_idle_timeout(
         }
     };
     let timeout = request.seconds.map(Duration::from_secs);
-    let command = Command::UpdateIdleTimeout { session: id.clone(), generation, timeout };
+    let command = Command::Session(SessionCommand::UpdateIdleTimeout {
+        session: id.clone(),
+        generation,
+        timeout,
+    });
     match node.propose(command).await? {
         // Another update was applied during this request, which is ordered just before it.
         Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
@@ -216,7 +244,7 @@ pub(super) async fn delete_session(
         )));
     }
     check_restored_store(&node, &id).await?;
-    commit(&node, Command::Delete(id.clone(), query.epoch)).await?;
+    commit(&node, SessionCommand::Delete(id.clone(), query.epoch)).await?;
     let destruction = wait_for_session(
         &node,
         &id,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::StatusCode;
-use sandplane_lifecycle::{Command, Integrity, LogIndex, ResumeOptions, SessionId, TemplateName};
+use sandplane_lifecycle::{
+    CatalogCommand, Integrity, IntegrityCommand, LogIndex, ResumeOptions, SessionId, TemplateName,
+};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
@@ -26,7 +28,7 @@ pub(super) async fn verify_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let accepted = commit(&node, Command::RequestVerification(id.clone())).await?;
+    let accepted = commit(&node, IntegrityCommand::RequestVerification(id.clone())).await?;
     // A later request, such as a hedge of this one, keeps the snapshot suspect until its own read.
     wait_for_session(&node, &id, (TRANSFER_TIMEOUT, AWAITED_EVENT), |state, session| {
         let is_suspect = session.saved().is_some_and(|it| it.integrity == Integrity::Suspect);
@@ -46,14 +48,14 @@ pub(super) async fn report_template_damage(
     State(node): State<Arc<Node>>,
     Checked(Path(name)): Checked<Path<TemplateName>>,
 ) -> Result<StatusCode, ApiError> {
-    commit(&node, Command::ReportTemplateDamage(name)).await?;
+    commit(&node, CatalogCommand::ReportTemplateDamage(name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Returns once the state holds the result of a read that began after this call, or a snapshot that
 /// was rewritten since.
 pub(super) async fn verify_saved_snapshot(node: &Node, id: &SessionId) -> Result<(), ApiError> {
-    let accepted = commit(node, Command::RequestVerification(id.clone())).await?;
+    let accepted = commit(node, IntegrityCommand::RequestVerification(id.clone())).await?;
     wait_for_verification(node, id, accepted.index, TRANSFER_TIMEOUT).await
 }
 

@@ -11,6 +11,7 @@ mod registration;
 mod requests;
 mod stream;
 mod table;
+pub(crate) mod verification;
 
 use std::sync::Arc;
 
@@ -25,7 +26,8 @@ use sandplane_protocol::stream::StreamProtocol;
 use sandplane_protocol::{ApiError, ErrorCode, require_host_token, require_token};
 
 pub(crate) use self::table::{HostContact, HostStreams};
-use crate::node::{Node, get_cluster_id};
+use crate::handle::{ClusterHandle, get_cluster_id};
+use crate::node::Node;
 
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let tokens = &node.config.replica.node_tokens;
@@ -78,8 +80,8 @@ pub(crate) async fn check_log_loss(
 }
 
 /// Returns the timeouts that apply to `host`'s current incarnation.
-pub(crate) fn get_host_timeouts(node: &Node, host: &Host) -> Timeouts {
-    node.config.timeouts.with_lease_duration(host.lease().duration)
+pub(crate) fn get_host_timeouts(cluster: &ClusterHandle, host: &Host) -> Timeouts {
+    cluster.config.timeouts.with_lease_duration(host.lease().duration)
 }
 
 pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIdentity, ApiError> {
@@ -91,7 +93,8 @@ pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIden
 }
 
 /// Commits `command` unless it is invalid. Any other refusal shows in the state.
-async fn propose_host_command(node: &Node, command: Command) -> Result<(), ApiError> {
+async fn propose_host_command(node: &Node, command: impl Into<Command>) -> Result<(), ApiError> {
+    let command = command.into();
     command.validate().map_err(|refusal| ErrorCode::InvalidRequest.with_message(refusal))?;
     node.propose(command).await.map(drop)
 }

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use sandplane_lifecycle::{Command, Host, LogIndex, Registration};
+use sandplane_lifecycle::{Host, HostCommand, LogIndex, Registration};
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
-use crate::log_check::check_before_registration;
-use crate::node::{Node, get_cluster_id};
-use crate::recovery_restart::check_previous_incarnation;
-use crate::store_binding::wait_for_store_id;
+use crate::controllers::recovery::log_check::check_before_registration;
+use crate::controllers::recovery::restart::check_previous_incarnation;
+use crate::controllers::recovery::store_binding::wait_for_store_id;
+use crate::handle::get_cluster_id;
+use crate::node::Node;
 
 /// A host registers without a store id after this, so that a store outage ends no lease.
 const STORE_ID_TIMEOUT: Duration = Duration::from_millis(250);
@@ -60,14 +61,11 @@ pub(super) async fn register_host(
         capacity,
         platform,
         lease_duration,
-    };
-    let is_disk_full = request.is_disk_full;
-    let command = match has_unassigned_vms || is_disk_full {
-        true => Command::RegisterRestrictedHost { registration, has_unassigned_vms, is_disk_full },
-        false => Command::RegisterHost(registration),
+        has_unassigned_vms,
+        is_disk_full: request.is_disk_full,
     };
     // The state below shows the outcome, also of an earlier copy of this request.
-    propose_host_command(&node, command).await?;
+    propose_host_command(&node, HostCommand::Register(registration)).await?;
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {

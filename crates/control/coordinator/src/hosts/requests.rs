@@ -7,7 +7,8 @@ use axum::extract::State;
 use futures::future::join_all;
 use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, LogIndex, RecoveryPhase, Refusal, SessionId, VmReport,
+    ClusterState, Command, DeadReason, HostCommand, LogIndex, RecoveryPhase, Refusal, SessionId,
+    VmReport,
 };
 use sandplane_protocol::host_stream::{
     HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
@@ -20,10 +21,10 @@ use serde::{Deserialize, Serialize};
 use super::batches::Batch;
 use super::stream::OpenStream;
 use super::{check_log_loss, find_sender, propose_host_command};
-use crate::leases::{Heartbeat, grant_lease};
-use crate::log_check::check_before_reports;
+use crate::controllers::leases::Heartbeat;
+use crate::controllers::recovery::log_check::check_before_reports;
+use crate::controllers::recovery::store_move::remove_foreign_snapshots;
 use crate::node::Node;
-use crate::store_move::remove_foreign_snapshots;
 use crate::tombstones::record_lookups;
 
 /// Replica to leader: the heartbeat of a host that does not reach the leader.
@@ -39,7 +40,8 @@ pub(super) async fn answer_forwarded_heartbeats(
     State(node): State<Arc<Node>>,
     Message(Batch(heartbeats)): Message<Batch<ForwardedHeartbeat>>,
 ) -> Message<Vec<Result<HeartbeatReply, RequestFailure>>> {
-    Message(join_all(heartbeats.iter().map(|heartbeat| grant_lease(&node, &heartbeat.0))).await)
+    let leases = node.get_lease_controller();
+    Message(join_all(heartbeats.iter().map(|heartbeat| leases.grant_lease(&heartbeat.0))).await)
 }
 
 pub(super) async fn answer_request(
@@ -73,7 +75,8 @@ pub(super) async fn answer_request(
                 check_log_loss(node, &stream.identity, applied_index).await?;
             }
             let HostIdentity { host, incarnation, .. } = stream.identity.clone();
-            let command = Command::ReportInventory { host, incarnation, inventory };
+            let command =
+                Command::Host(HostCommand::ReportInventory { host, incarnation, inventory });
             commit_for_host(node, &stream.identity, command).await?;
             HostReply::Committed
         }
@@ -93,7 +96,7 @@ async fn answer_heartbeat(
     let other_leader = node.replica.leader().filter(|&leader| leader != replica.id);
     let Some((&leader_id, url)) = other_leader.and_then(|id| replica.peers.get_key_value(&id))
     else {
-        return grant_lease(node, &heartbeat).await;
+        return node.get_lease_controller().grant_lease(&heartbeat).await;
     };
     let lease_duration: Option<Duration> =
         node.read(|state| Some(state.get_host(&heartbeat.sender.host)?.lease().duration));
@@ -129,7 +132,12 @@ async fn commit_reports(
     check_before_reports(node, &reports).await?;
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);
     let unix_millis = node.runtime.wall_time().as_millisecond();
-    commit_for_host(node, sender, Command::Report { host, incarnation, unix_millis, reports }).await
+    commit_for_host(
+        node,
+        sender,
+        Command::Host(HostCommand::Report { host, incarnation, unix_millis, reports }),
+    )
+    .await
 }
 
 async fn commit_for_host(

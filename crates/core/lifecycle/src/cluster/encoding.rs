@@ -4,54 +4,64 @@
 //! parameters again, so a state takes no more memory after a restart than before.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use sandplane_encoding::Numbered;
 use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::extension::{Version4ClusterFields, Version4HostFields};
 use super::placement::{AvailableHosts, RebalancingBudget};
-use super::records::StoredRecord;
-use super::tombstones::Removals;
-use super::{ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage};
-use crate::{ClusterId, HostHealth, HostId, Intent, LogIndex, SessionId, TemplateName};
+use super::session::records::StoredRecord;
+use super::session::tombstones::Removals;
+use super::{
+    ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, catalog,
+    recovery, store,
+};
+use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, legacy};
 
-/// The first field of the state, which selects the encoding of the sessions. Format version 2 has
-/// an `Option<ClusterId>` there, which has the encoding of the first two variants.
-#[derive(Serialize, Deserialize)]
-enum Preamble {
-    Version2Uninitialized,
-    Version2(ClusterId),
-    Version3(Version3Preamble),
-    Version4(Version3Preamble, Box<Version4ClusterFields>, Vec<(HostId, Version4HostFields)>),
-}
+/// The first value of the state. Format versions 2 to 4 have one of 0 to 3 there.
+const FORMAT_VERSION: u32 = 5;
+/// The number of values in the state of any format version.
+const MAX_PART_COUNT: usize = 4;
 
-type Version3Preamble = (
-    Option<ClusterId>,
-    RulesVersion,
-    OrdMap<TemplateName, TemplateDamage>,
-    PlacementFacts,
-    Removals,
-);
-
-/// What placement knows from format version 3 on.
-#[derive(Default, Serialize, Deserialize)]
-struct PlacementFacts {
-    health: Vec<(HostId, HostHealth)>,
-    unhealthy_hosts: AvailableHosts,
-    rebalancing_budget: RebalancingBudget,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Header {
-    preamble: Preamble,
-    hosts: OrdMap<HostId, Arc<Host>>,
-    templates: OrdMap<TemplateName, Arc<Template>>,
-    available_hosts: AvailableHosts,
-    lease_order: OrdSet<(LogIndex, HostId)>,
-    recovery_phase: Option<RecoveryPhase>,
-    counter_floor: u64,
+/// The stored fields of [`ClusterState`], except for the sessions.
+#[derive(Default, Numbered)]
+pub(crate) struct Header {
+    #[tag(1)]
+    pub(crate) id: Option<ClusterId>,
+    #[tag(2)]
+    pub(crate) rules_version: RulesVersion,
+    #[tag(3)]
+    pub(crate) hosts: OrdMap<HostId, Arc<Host>>,
+    #[tag(4)]
+    pub(crate) templates: OrdMap<TemplateName, Arc<Template>>,
+    #[tag(5)]
+    pub(crate) damaged_templates: OrdMap<TemplateName, TemplateDamage>,
+    #[tag(6)]
+    pub(crate) available_hosts: AvailableHosts,
+    #[tag(7)]
+    pub(crate) unhealthy_hosts: AvailableHosts,
+    #[tag(8)]
+    pub(crate) rebalancing_budget: RebalancingBudget,
+    #[tag(9)]
+    pub(crate) lease_order: OrdSet<(LogIndex, HostId)>,
+    #[tag(10)]
+    pub(crate) recovery_phase: Option<RecoveryPhase>,
+    #[tag(11)]
+    pub(crate) counter_floor: u64,
+    #[tag(12)]
+    pub(crate) removals: Removals,
+    #[tag(13)]
+    pub(crate) retention_time: Duration,
+    #[tag(14)]
+    pub(crate) catalog: catalog::ClusterFields,
+    #[tag(15)]
+    pub(crate) recovery: recovery::ClusterFields,
+    #[tag(16)]
+    pub(crate) store: store::ClusterFields,
 }
 
 impl ClusterState {
@@ -61,7 +71,7 @@ impl ClusterState {
         self,
         group_length: usize,
     ) -> (impl Serialize + Send, impl Iterator<Item = Vec<impl Serialize + Send>> + Send) {
-        let header = (self.to_header(), self.sessions.len());
+        let header = (FORMAT_VERSION, self.to_header(), self.sessions.len());
         let mut cursor = None;
         let groups = std::iter::from_fn(move || {
             let records = self.sessions.list_stored_after(cursor.clone()).take(group_length);
@@ -76,87 +86,91 @@ impl ClusterState {
         let Self {
             id,
             rules_version,
-            damaged_templates,
             hosts,
             templates,
+            damaged_templates,
             available_hosts,
+            unhealthy_hosts,
+            rebalancing_budget,
             lease_order,
             recovery_phase,
             counter_floor,
             removals,
-            rebalancing_budget,
-            unhealthy_hosts,
-            version4,
+            retention_time,
+            catalog,
+            recovery,
+            store,
             host_ring: _,
             template_hosts: _,
             sessions: _,
             sessions_by_state: _,
             idle_count: _,
             deleted_count: _,
+            rollback_required_count: _,
             pending_verifications: _,
             shared_specs: _,
             epoch_alarm_count: _,
             hidden_sessions: _,
         } = self.clone();
-        let health = self.hosts().map(|host| (host.id.clone(), host.health));
-        let health = health.filter(|(_, health)| *health != HostHealth::Healthy).collect();
-        let placement = PlacementFacts { health, unhealthy_hosts, rebalancing_budget };
-        let version3 = (id, rules_version, damaged_templates, placement, removals);
-        let host_fields = self.hosts().map(|host| (host.id.clone(), host.version4.clone()));
-        let preamble = Preamble::Version4(version3, Box::new(version4), host_fields.collect());
         Header {
-            preamble,
-            hosts,
-            templates,
-            available_hosts,
-            lease_order,
-            recovery_phase,
-            counter_floor,
-        }
-    }
-
-    fn from_header(header: Header) -> Self {
-        let Header { preamble, mut hosts, templates, available_hosts, lease_order, .. } = header;
-        let Header { recovery_phase, counter_floor, .. } = header;
-        let create_version2 = |id| {
-            (id, RulesVersion::Version2, OrdMap::new(), Default::default(), Default::default())
-        };
-        let (version3, (version4, host_fields)) = match preamble {
-            Preamble::Version2Uninitialized => (create_version2(None), Default::default()),
-            Preamble::Version2(id) => (create_version2(Some(id)), Default::default()),
-            Preamble::Version3(version3) => (version3, Default::default()),
-            Preamble::Version4(version3, fields, host_fields) => (version3, (fields, host_fields)),
-        };
-        let (id, rules_version, damaged_templates, placement, removals) = version3;
-        for (id, fields) in host_fields {
-            if let Some(host) = hosts.get_mut(&id) {
-                Arc::make_mut(host).version4 = fields;
-            }
-        }
-        for (id, health) in placement.health {
-            if let Some(host) = hosts.get_mut(&id) {
-                Arc::make_mut(host).health = health;
-            }
-        }
-        Self {
-            unhealthy_hosts: placement.unhealthy_hosts,
-            rebalancing_budget: placement.rebalancing_budget,
             id,
             rules_version,
-            damaged_templates,
             hosts,
             templates,
+            damaged_templates,
             available_hosts,
+            unhealthy_hosts,
+            rebalancing_budget,
             lease_order,
             recovery_phase,
             counter_floor,
             removals,
-            version4: *version4,
+            retention_time,
+            catalog,
+            recovery,
+            store,
+        }
+    }
+
+    fn from_header(header: Header) -> Self {
+        Self {
+            id: header.id,
+            rules_version: header.rules_version,
+            hosts: header.hosts,
+            templates: header.templates,
+            damaged_templates: header.damaged_templates,
+            available_hosts: header.available_hosts,
+            unhealthy_hosts: header.unhealthy_hosts,
+            rebalancing_budget: header.rebalancing_budget,
+            lease_order: header.lease_order,
+            recovery_phase: header.recovery_phase,
+            counter_floor: header.counter_floor,
+            removals: header.removals,
+            retention_time: header.retention_time,
+            catalog: header.catalog,
+            recovery: header.recovery,
+            store: header.store,
             ..Self::default()
         }
     }
 
-    pub(super) fn insert_decoded_session(&mut self, mut session: Session) {
+    /// Creates the state from `header` and the next value of `parts`, a sequence of `Record`.
+    pub(crate) fn read_sessions<
+        'de,
+        Record: Deserialize<'de> + Into<StoredRecord>,
+        A: SeqAccess<'de>,
+    >(
+        header: Header,
+        mut parts: A,
+    ) -> Result<Self, A::Error> {
+        let mut state = Self::from_header(header);
+        let sessions = parts.next_element_seed(SessionLoader::<Record>(&mut state, PhantomData))?;
+        sessions.ok_or_else(|| de::Error::missing_field("sessions"))?;
+        state.rebuild_assignments().map_err(de::Error::custom)?;
+        Ok(state)
+    }
+
+    pub(crate) fn insert_decoded_session(&mut self, mut session: Session) {
         session.spec = self.shared_specs.share_spec(session.spec, &self.templates);
         self.update_indexes(None, &session);
         self.sessions.insert(session);
@@ -189,6 +203,7 @@ impl ClusterState {
 impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (
+            FORMAT_VERSION,
             self.to_header(),
             self.sessions.list_stored_after(None).map(|(_, record)| record).collect::<Vec<_>>(),
         )
@@ -198,7 +213,7 @@ impl Serialize for ClusterState {
 
 impl<'de> Deserialize<'de> for ClusterState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, StateVisitor)
+        deserializer.deserialize_tuple(MAX_PART_COUNT, StateVisitor)
     }
 }
 
@@ -211,27 +226,29 @@ impl<'de> Visitor<'de> for StateVisitor {
         formatter.write_str("a header and a sequence of sessions")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<ClusterState, A::Error> {
-        let header: Header =
-            fields.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
-        let is_version2 =
-            matches!(header.preamble, Preamble::Version2Uninitialized | Preamble::Version2(_));
-        let mut state = ClusterState::from_header(header);
-        let sessions =
-            fields.next_element_seed(SessionLoader { state: &mut state, is_version2 })?;
-        sessions.ok_or_else(|| de::Error::invalid_length(1, &self))?;
-        state.rebuild_assignments().map_err(de::Error::custom)?;
-        Ok(state)
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterState, A::Error> {
+        match read_part(&mut parts)? {
+            FORMAT_VERSION => {
+                ClusterState::read_sessions::<StoredRecord, A>(read_part(&mut parts)?, parts)
+            }
+            preamble_tag => legacy::read_state(preamble_tag, parts),
+        }
     }
 }
 
-/// Inserts each session as soon as it is decoded.
-struct SessionLoader<'a> {
-    state: &'a mut ClusterState,
-    is_version2: bool,
+/// Reads the next value of an encoded state.
+pub(crate) fn read_part<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    parts: &mut A,
+) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| de::Error::missing_field("header"))
 }
 
-impl<'de> DeserializeSeed<'de> for SessionLoader<'_> {
+/// Inserts each session as soon as it is decoded.
+struct SessionLoader<'a, Record>(&'a mut ClusterState, PhantomData<Record>);
+
+impl<'de, Record: Deserialize<'de> + Into<StoredRecord>> DeserializeSeed<'de>
+    for SessionLoader<'_, Record>
+{
     type Value = ();
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
@@ -239,7 +256,9 @@ impl<'de> DeserializeSeed<'de> for SessionLoader<'_> {
     }
 }
 
-impl<'de> Visitor<'de> for SessionLoader<'_> {
+impl<'de, Record: Deserialize<'de> + Into<StoredRecord>> Visitor<'de>
+    for SessionLoader<'_, Record>
+{
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -247,20 +266,11 @@ impl<'de> Visitor<'de> for SessionLoader<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sessions: A) -> Result<(), A::Error> {
-        let state = self.state;
-        if self.is_version2 {
-            while let Some(session) = sessions.next_element()? {
-                state.insert_decoded_session(session);
-            }
-            return Ok(());
-        }
-        while let Some(record) = sessions.next_element()? {
-            match record {
-                StoredRecord::Decoded(session, extension) => {
-                    state.insert_decoded_session(Session {
-                        extension: extension.into(),
-                        ..Arc::unwrap_or_clone(session)
-                    });
+        let state = self.0;
+        while let Some(record) = sessions.next_element::<Record>()? {
+            match record.into() {
+                StoredRecord::Decoded(session) => {
+                    state.insert_decoded_session(Arc::unwrap_or_clone(session))
                 }
                 StoredRecord::Unindexed(id, spec, bytes) => {
                     let spec = state.shared_specs.share_spec(spec, &state.templates);

@@ -1,70 +1,58 @@
 //! The coordinators' replicated state machine.
+//!
+//! Each subject has a directory. Its `command.rs` defines and dispatches its commands, and its
+//! `fields.rs` has its part of the records. Each of those types has its own tags, so a new command or
+//! field changes one subject's files.
 
-mod abandoned_uploads;
-mod adoption;
-mod backup_check;
-mod command;
-mod drain;
-mod encoding;
-mod extension;
-mod history;
-mod host;
-mod host_commands;
-mod integrity;
-mod inventory;
-mod limits;
-mod lost_log;
-mod placement;
-mod record_hint;
-mod records;
-mod recovered_spec;
-mod recovery;
-mod reported_records;
-mod reports;
-mod resume;
-mod resume_stage;
-mod retention;
+pub(crate) mod catalog;
+pub(crate) mod command;
+pub(crate) mod encoding;
+pub(crate) mod host;
+pub(crate) mod integrity;
+mod outcome;
+pub(crate) mod placement;
+pub(crate) mod recovery;
 mod rules;
-mod search;
-mod session;
-mod session_commands;
-mod shared_specs;
-mod store_binding;
-mod template_damage;
-mod tombstones;
-mod transaction;
-mod unsavable;
+pub(crate) mod session;
+pub(crate) mod store;
+pub(crate) mod transaction;
 
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 
-pub use self::command::{
-    Accepted, Command, Effect, NewSession, Outcome, Refusal, Registration, ResumeOptions,
-};
-use self::extension::Version4ClusterFields;
-pub use self::history::SessionEvent;
+pub use self::catalog::Template;
+pub use self::catalog::command::CatalogCommand;
+pub use self::catalog::template_damage::TemplateDamage;
+pub use self::command::Command;
+pub use self::host::command::{HostCommand, Registration};
+pub use self::host::inventory::VmInventory;
 pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
-pub use self::inventory::VmInventory;
+pub use self::integrity::command::IntegrityCommand;
+pub use self::outcome::{Accepted, Effect, Outcome, Refusal};
+pub use self::placement::command::PlacementCommand;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
-pub use self::record_hint::RecordHint;
-use self::records::SessionRecords;
+pub use self::recovery::command::RecoveryCommand;
+pub use self::recovery::record_hint::RecordHint;
+pub use self::recovery::search::{FoundManifest, SearchResult};
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
-pub use self::resume::{CallId, ResumeFence};
-pub use self::resume_stage::ResumeStage;
-pub use self::retention::Retention;
 pub use self::rules::RulesVersion;
-pub use self::search::{FoundManifest, SearchResult};
-pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure, Template};
-use self::shared_specs::SharedSpecs;
-pub use self::store_binding::{BindingBasis, StoreId};
-pub use self::template_damage::TemplateDamage;
-use self::tombstones::Removals;
-use self::transaction::Transaction;
-use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName, Term};
+pub use self::session::command::{NewSession, ResumeOptions, SessionCommand};
+pub use self::session::history::SessionEvent;
+use self::session::records::SessionRecords;
+pub use self::session::resume::{CallId, ResumeFence};
+pub use self::session::resume_stage::ResumeStage;
+pub use self::session::retention::Retention;
+use self::session::shared_specs::SharedSpecs;
+use self::session::tombstones::Removals;
+pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure};
+pub use self::store::command::StoreCommand;
+pub use self::store::{BindingBasis, StoreId};
+use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName};
 
 /// Every session, host and template. The maps are persistent, so a clone takes constant time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -80,6 +68,7 @@ pub struct ClusterState {
     sessions_by_state: [OrdSet<SessionId>; SessionState::ALL.len()],
     idle_count: usize,
     deleted_count: usize,
+    rollback_required_count: usize,
     /// The records that clients cannot see.
     hidden_sessions: OrdSet<SessionId>,
     pending_verifications: OrdSet<VerificationKey>,
@@ -99,149 +88,14 @@ pub struct ClusterState {
     /// Above every epoch and incarnation that was issued before the latest restore, or 0.
     counter_floor: u64,
     removals: Removals,
-    version4: Version4ClusterFields,
+    /// The time that leaders have counted while any record was removable.
+    retention_time: Duration,
+    catalog: catalog::ClusterFields,
+    recovery: recovery::ClusterFields,
+    store: store::ClusterFields,
 }
 
 impl ClusterState {
-    /// Applies the log entry at `term` and `index`.
-    pub fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
-        if let Err(refusal) = command.validate() {
-            return (Err(refusal), Effect::default());
-        }
-        let cause = command.get_cause(self);
-        let mut transaction = Transaction::new(self, index, cause);
-        let session_id = command.get_session_id().cloned();
-        let result = match command {
-            Command::Recover(step) => transaction.apply_recovery_step(step),
-            _ if !command.is_allowed_in(
-                transaction.state.recovery_phase,
-                transaction.state.rules_version,
-            ) =>
-            {
-                Err(Refusal::Recovering)
-            }
-            _ if transaction.state.is_refused_after_log_loss(&command) => Err(Refusal::LogLost),
-            Command::RecordLostLog(counter_floor) => transaction.record_lost_log(counter_floor),
-            Command::Initialize(id) => {
-                transaction.state.id.get_or_insert(id);
-                Ok(())
-            }
-            Command::BindStore(id, addresses, basis) => {
-                transaction.state.bind_store(id, addresses, basis)
-            }
-            Command::ConfirmStore(id) => transaction
-                .state
-                .confirm_store(id)
-                .map(|()| transaction.apply_deferred_retirements()),
-            Command::RecordStoreAcceptance(replica_id, label) => {
-                transaction.state.record_store_acceptance(replica_id, label);
-                Ok(())
-            }
-            Command::UpgradeRules(version) => {
-                transaction.upgrade_rules(version);
-                Ok(())
-            }
-            Command::AddTemplate(template) => transaction.add_template(template),
-            Command::AbandonUpload(name, upload_id) => transaction.abandon_upload(name, upload_id),
-            Command::ReportTemplateDamage(name) => transaction.report_template_damage(name),
-            Command::ClearTemplateDamage(name, report_index) => {
-                transaction.clear_template_damage(&name, report_index)
-            }
-            Command::CreateSession(request) => transaction.create_session(request, None),
-            Command::CreateUnusedSession(request, index) => {
-                transaction.create_session(request, Some(index))
-            }
-            Command::RemoveRecords(ids) => {
-                transaction.remove_records(&ids);
-                Ok(())
-            }
-            Command::ScheduleRemovals(ids, time) => {
-                transaction.schedule_removals(&ids, time);
-                Ok(())
-            }
-            Command::NoteUnrecordedCapture(id, capture) => {
-                transaction.note_unrecorded_capture(&id, capture)
-            }
-            Command::RecordLookup { session, removal_index, has_tombstone } => {
-                transaction.record_lookup(session, removal_index, has_tombstone)
-            }
-            Command::Resume(id, options) => transaction.resume(&id, options, None),
-            Command::FencedResume(id, options, fence) => {
-                transaction.resume(&id, options, Some(fence))
-            }
-            Command::Evict(id, epoch) | Command::HastenDrain(id, epoch) => {
-                transaction.evict(&id, epoch)
-            }
-            Command::SetIdleTimeout(id, timeout) => {
-                transaction.set_idle_timeout(&id, None, timeout)
-            }
-            Command::UpdateIdleTimeout { session, generation, timeout } => {
-                transaction.set_idle_timeout(&session, Some(generation), timeout)
-            }
-            Command::RequestVerification(id) => transaction.request_verification(&id),
-            Command::RecordVerification { session, snapshot, examined_index, damage } => {
-                transaction.record_verification(&session, snapshot, examined_index, damage)
-            }
-            Command::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
-            Command::Delete(id, epoch) => transaction.delete(&id, epoch),
-            Command::ApproveCollection { session, epoch, saved } => {
-                transaction.state.approve_collection(&session, epoch, saved)
-            }
-            Command::RegisterHost(registration) => {
-                transaction.register_host(registration, false, crate::HostHealth::Healthy)
-            }
-            Command::RegisterRestrictedHost { registration, has_unassigned_vms, is_disk_full } => {
-                let health = if is_disk_full {
-                    crate::HostHealth::DiskFull
-                } else {
-                    crate::HostHealth::Healthy
-                };
-                transaction.register_host(registration, has_unassigned_vms, health)
-            }
-            Command::Report { host, incarnation, unix_millis, reports } => {
-                transaction.apply_reports(&host, incarnation, unix_millis, reports)
-            }
-            Command::ReportInventory { host, incarnation, inventory } => {
-                transaction.record_inventory(&host, incarnation, inventory)
-            }
-            Command::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),
-            Command::RecordLateSearch { session, unix_millis, result } => {
-                transaction.record_late_search(&session, result, unix_millis)
-            }
-            Command::SetDraining { host, generation, is_draining } => {
-                transaction.set_draining(&host, generation, is_draining)
-            }
-            Command::ClaimDrain(host, generation, id) => {
-                transaction.claim_drain(&host, generation, id)
-            }
-            Command::ConfirmLost(host, incarnation) => transaction.confirm_lost(&host, incarnation),
-            Command::DegradeLease { term: observed_term, .. }
-            | Command::RecordSilence { term: observed_term, .. }
-                if observed_term != term =>
-            {
-                Err(Refusal::StaleObservation)
-            }
-            Command::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
-            Command::RenewLease(lease) => transaction.renew_lease(&lease),
-            Command::RecordSilence { lease, silence, .. } => {
-                transaction.record_silence(&lease, silence)
-            }
-            Command::SetHostHealth { host, incarnation, health } => {
-                transaction.set_host_health(&host, incarnation, health)
-            }
-            Command::MoveRestore { session, vm, targets } => {
-                transaction.move_restore(&session, vm, &targets)
-            }
-        };
-        if let (Some(id), Err(refusal)) = (session_id, &result) {
-            transaction.record_rejection(&id, refusal.to_string());
-            if *refusal == Refusal::AwaitingDrain {
-                transaction.effect.resume_stages.push((id, ResumeStage::AwaitingDrain));
-            }
-        }
-        (result.map(|()| transaction.accepted), transaction.effect)
-    }
-
     /// Returns the cluster's id, once it is initialized.
     pub fn id(&self) -> Option<&ClusterId> {
         self.id.as_ref()
@@ -306,6 +160,11 @@ impl ClusterState {
     /// Returns the number of dead sessions that a client has deleted.
     pub fn count_deleted_sessions(&self) -> usize {
         self.deleted_count
+    }
+
+    /// Returns the number of sessions whose resume needs a rollback.
+    pub fn count_rollback_required_sessions(&self) -> usize {
+        self.rollback_required_count
     }
 
     /// Returns the number of sessions with an epoch alarm.

@@ -36,17 +36,27 @@ pub enum RulesVersion {
     /// - A failed restore marks its host only once another host has completed it.
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
     Version4,
+    /// The rules of the first release after e5be025f.
+    ///
+    /// - A rollback that gives up a VM makes its host verify the snapshot, and its activation waits for
+    ///   a pending verification.
+    Version5,
 }
 
 impl RulesVersion {
     /// The version that the leader switches to.
-    pub const LATEST: Self = Self::Version4;
+    pub const LATEST: Self = Self::Version5;
 }
 
 impl ClusterState {
     /// Returns the version of the transitions that the next command follows.
     pub fn rules_version(&self) -> RulesVersion {
         self.rules_version
+    }
+
+    /// Returns whether the next command follows [`RulesVersion::Version5`] or a later version.
+    pub fn has_version5_rules(&self) -> bool {
+        self.rules_version >= RulesVersion::Version5
     }
 
     fn has_obsolete_metadata(&self, session: &Session) -> bool {
@@ -56,7 +66,7 @@ impl ClusterState {
     }
 
     /// Removes the client's labels from the record of a deleted session or a failed create.
-    pub(super) fn erase_obsolete_metadata(&mut self, session: &mut Session) {
+    pub(crate) fn erase_obsolete_metadata(&mut self, session: &mut Session) {
         if self.has_obsolete_metadata(session) && !is_bug_planted("r16_delete_keeps_metadata") {
             let spec =
                 SessionSpec { metadata: BTreeMap::new(), ..SessionSpec::clone(&session.spec) };
@@ -66,16 +76,17 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
-    pub(super) fn has_version4_rules(&self) -> bool {
+    pub(crate) fn has_version4_rules(&self) -> bool {
         self.state.rules_version >= RulesVersion::Version4
     }
 
-    pub(super) fn upgrade_rules(&mut self, version: RulesVersion) {
+    pub(crate) fn upgrade_rules(&mut self, version: RulesVersion) {
         if version <= self.state.rules_version {
             return;
         }
+        let had_version4_rules = self.has_version4_rules();
         self.state.rules_version = version;
-        if version == RulesVersion::Version4 {
+        if self.has_version4_rules() && !had_version4_rules {
             self.mark_upgraded_hosts();
         }
         for session in self.state.sessions.clone().list_after(None) {

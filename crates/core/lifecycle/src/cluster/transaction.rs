@@ -8,18 +8,18 @@ use super::placement::RebalancingBudget;
 use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
 use crate::{EventCause, HostId, LogIndex, SessionId, SessionState};
 
-pub(super) struct Transaction<'a> {
-    pub(super) state: &'a mut ClusterState,
-    pub(super) accepted: Accepted,
-    pub(super) effect: Effect,
+pub(crate) struct Transaction<'a> {
+    pub(crate) state: &'a mut ClusterState,
+    pub(crate) accepted: Accepted,
+    pub(crate) effect: Effect,
     /// The cause of the transitions that are stored from now on.
-    pub(super) cause: EventCause,
+    pub(crate) cause: EventCause,
     /// The budget after the placements so far. It is stored with their sessions.
-    pub(super) rebalancing_budget: Cell<RebalancingBudget>,
+    pub(crate) rebalancing_budget: Cell<RebalancingBudget>,
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
+    pub(crate) fn new(state: &'a mut ClusterState, index: LogIndex, cause: EventCause) -> Self {
         Self {
             rebalancing_budget: Cell::new(state.rebalancing_budget),
             state,
@@ -29,12 +29,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(super) fn index(&self) -> LogIndex {
+    pub(crate) fn index(&self) -> LogIndex {
         self.accepted.index
     }
 
     /// Runs `change` on a copy of a visible session, and stores the copy unless `change` refuses.
-    pub(super) fn update_session(
+    pub(crate) fn update_session(
         &mut self,
         id: &SessionId,
         change: impl FnOnce(&Self, &mut Session) -> Result<(), Refusal>,
@@ -47,7 +47,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs `change` on each session that has a VM on `host`.
-    pub(super) fn update_sessions_on_host(
+    pub(crate) fn update_sessions_on_host(
         &mut self,
         host: &HostId,
         change: impl Fn(&Self, &mut Session),
@@ -59,7 +59,7 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(super) fn store_session(&mut self, mut session: Session) {
+    pub(crate) fn store_session(&mut self, mut session: Session) {
         self.state.erase_obsolete_metadata(&mut session);
         self.state.apply_record_hint(&mut session);
         let previous = self.state.get_record(&session.id);
@@ -107,7 +107,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Runs `change` on a host that exists. Hosts are never removed.
-    pub(super) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
+    pub(crate) fn update_host<T>(&mut self, id: &HostId, change: impl FnOnce(&mut Host) -> T) -> T {
         let index = self.index();
         let host = Arc::make_mut(self.state.hosts.get_mut(id).expect("the host is registered"));
         let get_lease_version = |host: &Host| (host.incarnation, host.lease().generation);
@@ -133,27 +133,28 @@ impl<'a> Transaction<'a> {
 }
 
 impl Session {
-    pub(super) fn counts_as_deleted(&self) -> bool {
+    pub(crate) fn counts_as_deleted(&self) -> bool {
         self.deleted_at_epoch.is_some() && self.exists()
     }
 
     /// Returns whether [`ClusterState::update_indexes`] only counts it as idle.
-    pub(super) fn is_unindexed(&self) -> bool {
+    pub(crate) fn is_unindexed(&self) -> bool {
         self.exists()
             && self.state() == SessionState::Idle
             && self.placements().next().is_none()
             && self.get_verification_key().is_none()
             && !self.has_epoch_alarm()
+            && !self.is_rollback_required()
     }
 }
 
 impl ClusterState {
     /// Returns a copy of a record, for a change.
-    pub(super) fn copy_record(&self, id: &SessionId) -> Option<Session> {
+    pub(crate) fn copy_record(&self, id: &SessionId) -> Option<Session> {
         self.get_record(id).map(Arc::unwrap_or_clone)
     }
 
-    pub(super) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
+    pub(crate) fn update_indexes(&mut self, previous: Option<&Session>, session: &Session) {
         let get_state = |session: &Session| session.exists().then(|| session.state());
         let (previous_state, state) = (previous.and_then(get_state), get_state(session));
         if previous_state != state {
@@ -177,6 +178,9 @@ impl ClusterState {
         }
         self.deleted_count += usize::from(session.counts_as_deleted());
         self.deleted_count -= usize::from(previous.is_some_and(Session::counts_as_deleted));
+        self.rollback_required_count += usize::from(session.is_rollback_required());
+        self.rollback_required_count -=
+            usize::from(previous.is_some_and(Session::is_rollback_required));
         self.template_hosts.update(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);

@@ -1,14 +1,18 @@
 //! Deciding what the agent does next with a VM.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::{DestroyPermit, Eviction, HostView, Process, RunState, UploadPlan, VmMachine};
-use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId};
+use super::{
+    DestroyPermit, Eviction, HostView, KeptSnapshot, Process, ReadBackWork, RunState, UploadPlan,
+    UploadPriority, VmMachine,
+};
+use crate::{Assignment, Instant, Intent, LeasePeriod, RecordHint, SnapshotId, SnapshotRef};
 
-/// An operation on a VM. The agent reports its result as an `Observation`; if it reports none, the
-/// machine asks for the operation again.
+/// An effect of the machine. Those up to `Destroy` are operations: the agent reports the result as an
+/// `Observation`, and if it reports none, the machine asks again. The others take no time.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
     /// Nothing, until the next input or the given time.
@@ -33,12 +37,31 @@ pub enum Action {
     StopWork,
     /// Destroy the VM.
     Destroy(DestroyPermit),
+    /// Give the upload in flight, and later ones, this priority.
+    SetUploadPriority(UploadPriority),
+    /// Count how long a forced eviction has kept admission closed.
+    RecordPause(Duration),
+    /// Write the stored snapshot to the host's disk, for the next agent.
+    PersistUpload(KeptSnapshot),
+    /// Look for the snapshot in the cluster's store. `StopWork` and `Upload` cancel that.
+    CheckUpload(SnapshotRef),
+    /// Run this read-back, and stop any other.
+    SetReadBack(Box<ReadBackWork>),
+    /// Store this hint, and stop storing any other.
+    StoreRollbackHint(Option<RecordHint>),
 }
 
 impl VmMachine {
-    /// Returns the next operation. The agent finishes it before it asks again, except for the
-    /// background parts of `Restore` and `Upload`.
-    pub fn next_action(&mut self, host: &HostView) -> Action {
+    /// Returns the background actions that are due, and then one operation. The agent finishes that
+    /// before it asks again, except for the background parts of `Restore` and `Upload`.
+    pub fn next_actions(&mut self, host: &HostView) -> Vec<Action> {
+        let operation = self.next_operation(host);
+        let mut actions = self.take_background_actions(host.now);
+        actions.push(operation);
+        actions
+    }
+
+    fn next_operation(&mut self, host: &HostView) -> Action {
         if self.is_recorded_upload_running {
             return Action::StopWork;
         }
@@ -127,7 +150,9 @@ impl VmMachine {
         let RunState::Running(period) = expected_run_state else { return Action::Freeze };
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.is_latest_state) {
             record_coverage("return_during_upload");
-            upload.is_latest_state = is_bug_planted("r2_capture_stays_final_after_run");
+            if !is_bug_planted("r2_capture_stays_final_after_run") {
+                upload.is_latest_state = false;
+            }
         }
         self.last_stored.iter_mut().for_each(|upload| upload.is_latest_state = false);
         Action::Run(period)

@@ -1,6 +1,6 @@
 //! The host's state machine for one VM.
 //!
-//! The agent feeds it assignments and observations, and asks it for the next [`Action`] and the
+//! The agent feeds it assignments and observations, and asks it for the next [`Action`]s and the
 //! pending event. Every call happens under one lock, so a decision to freeze or destroy is atomic
 //! with the admission of guest requests.
 //!
@@ -14,6 +14,7 @@
 
 mod actions;
 mod admission;
+mod background;
 mod checkpoints;
 mod drain;
 mod events;
@@ -28,12 +29,13 @@ use std::time::Duration;
 
 pub use self::actions::Action;
 pub use self::admission::{AdmissionError, RequestTicket};
+use self::background::BackgroundWork;
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
 use self::drain::DeferredDrain;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
-pub use self::read_back::ReadBackPlan;
+pub use self::read_back::{ReadBackPlan, ReadBackWork};
 pub use self::stored::KeptSnapshot;
 use self::unsavable::UnreadableCaptures;
 use self::uploads::{Damage, Upload};
@@ -117,7 +119,7 @@ pub enum Observation {
     MachineRebooted,
     /// `Find` learned that an earlier agent has stored this snapshot, and continues.
     EarlierUpload(KeptSnapshot),
-    /// The cluster's store has answered about the manifest of [`VmMachine::get_unconfirmed_snapshot`].
+    /// `CheckUpload` has the answer of the cluster's store.
     EarlierUploadChecked {
         /// Whether the store has the manifest.
         is_present: bool,
@@ -209,6 +211,7 @@ pub struct VmMachine {
     /// Rises whenever the open requests are aborted, which voids their tickets.
     abort_count: u64,
     last_activity: Instant,
+    background: BackgroundWork,
 }
 
 impl VmMachine {
@@ -244,6 +247,7 @@ impl VmMachine {
             open_request_count: 0,
             abort_count: 0,
             last_activity: now,
+            background: BackgroundWork::default(),
         }
     }
 
@@ -286,13 +290,6 @@ impl VmMachine {
     /// Returns a time no later than the oldest unsaved write, or `None` if none is known.
     pub fn get_unsaved_since(&self) -> Option<Instant> {
         self.checkpoints.unsaved_since.filter(|_| self.intent() != Some(Intent::Retire))
-    }
-
-    /// Returns when a forced eviction closed admission, once, after its snapshot is recorded.
-    pub fn take_pause_start(&mut self) -> Option<Instant> {
-        let is_saved =
-            self.intent() == Some(Intent::Retire) && self.checkpoints.unsaved_since.is_none();
-        self.paused_at.take_if(|_| is_saved)
     }
 
     /// Returns whether any guest request is admitted and not finished.
@@ -397,6 +394,7 @@ impl VmMachine {
             Observation::DirtySizes(sizes) => self.checkpoints.record_measurement(sizes, now),
             Observation::Captured { is_incremental } => self.record_capture(is_incremental),
             Observation::Uploaded(manifest) => {
+                self.background.is_persisted_upload_stale = true;
                 self.upload_failure_count = 0;
                 self.unreadable_captures = UnreadableCaptures::default();
                 if let Some(upload) = &mut self.upload {
@@ -413,10 +411,15 @@ impl VmMachine {
             Observation::CaptureFailed => self.record_capture_failure(now),
             Observation::DamageFound => self.record_damage(),
             Observation::ReadBackEnded(plan) => self.record_read_back(plan),
-            Observation::Rebooted(count) => self.reboot_count = self.reboot_count.max(count),
+            Observation::Rebooted(count) => {
+                // The report can follow the end of an upload that has captured the new boot.
+                self.background.is_persisted_upload_stale |= count > self.reboot_count;
+                self.reboot_count = self.reboot_count.max(count);
+            }
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
                 self.is_recorded_upload_running = false;
+                self.background.is_checking_upload = false;
                 self.end_upload();
                 if self.process == Process::Restoring {
                     self.process = Process::Absent;

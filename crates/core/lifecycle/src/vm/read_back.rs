@@ -6,7 +6,7 @@
 
 use sandplane_testpoint::is_bug_planted;
 
-use super::{HostView, Process, VmMachine};
+use super::{HostView, Process, UploadPriority, VmMachine};
 use crate::{Epoch, Intent, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotRef};
 
 /// An eviction reads at most this many successive parents, since each checkpoint replaces the parent.
@@ -26,10 +26,24 @@ pub struct ReadBackPlan {
     pub interrupted_upload: Option<SnapshotId>,
 }
 
+/// Parameters of [`Action::SetReadBack`](super::Action::SetReadBack).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReadBackWork {
+    /// How often the eviction epoch has changed. Reads count only within one generation. That epoch would
+    /// not do: a deferred drain's epoch is absent during `Hold`, and is the same afterwards.
+    pub generation: u64,
+    /// The read-back that must be running.
+    pub plan: Option<ReadBackPlan>,
+    /// A later snapshot than that of `plan`. The packs that it omits need no read.
+    pub successor: Option<SnapshotRef>,
+    /// Whether a client waits for the eviction.
+    pub is_urgent: bool,
+}
+
 /// The snapshots whose read-back has ended in the present eviction.
 #[derive(Debug, Default)]
 pub(super) struct EndedReadBacks {
-    /// See [`VmMachine::get_read_back_generation`].
+    /// See [`ReadBackWork::generation`].
     generation: u64,
     parents: Vec<SnapshotRef>,
     final_snapshot: Option<SnapshotRef>,
@@ -42,12 +56,6 @@ impl VmMachine {
     /// this changes.
     pub fn get_eviction_epoch(&self) -> Option<Epoch> {
         self.assignment()?.get_eviction_epoch()
-    }
-
-    /// Returns how often the eviction epoch has changed. That epoch does not identify a set of
-    /// read-backs: a deferred drain's epoch is absent during `Hold`, and is the same afterwards.
-    pub fn get_read_back_generation(&self) -> u64 {
-        self.ended_read_backs.generation
     }
 
     pub(super) fn reset_read_backs(&mut self) {
@@ -63,15 +71,19 @@ impl VmMachine {
             || self.upload.as_ref().is_some_and(|it| it.basis == SnapshotBasis::Partial)
     }
 
-    /// Returns the read-back that must be running, given the one that the agent has last started. The
-    /// agent stops any other.
-    ///
-    /// That of a former parent continues: its successor inherits the packs that it is reading.
-    pub fn select_read_back_plan(&self, started: Option<&ReadBackPlan>) -> Option<ReadBackPlan> {
-        let plan = self.get_read_back_plan()?;
-        let ended_parents = &self.ended_read_backs.parents;
-        let unfinished = started.filter(|it| !it.is_final && !ended_parents.contains(&it.snapshot));
-        Some(unfinished.cloned().unwrap_or(plan))
+    /// The read-back of a former parent continues: its successor inherits the packs that it is reading.
+    pub(super) fn plan_read_back_work(&self) -> ReadBackWork {
+        let (started, ended) = (&self.background.read_back, &self.ended_read_backs);
+        let unfinished = started.plan.as_ref().filter(|plan| {
+            started.generation == ended.generation
+                && !plan.is_final
+                && !ended.parents.contains(&plan.snapshot)
+        });
+        let plan = self.get_read_back_plan().map(|plan| unfinished.cloned().unwrap_or(plan));
+        let successor = (plan.as_ref())
+            .and_then(|plan| self.get_newest_snapshot().filter(|newest| *newest != plan.snapshot));
+        let is_urgent = self.get_upload_priority() == UploadPriority::Urgent;
+        ReadBackWork { generation: ended.generation, plan, successor, is_urgent }
     }
 
     /// Returns the next read-back that the eviction needs.
@@ -105,7 +117,7 @@ impl VmMachine {
 
     /// Returns the stored snapshot of the VM's latest state, or else the parent. The final snapshot
     /// inherits no pack that this one omits, except its template's.
-    pub fn get_newest_snapshot(&self) -> Option<SnapshotRef> {
+    fn get_newest_snapshot(&self) -> Option<SnapshotRef> {
         self.get_final_snapshot().or_else(|| self.assignment()?.parent().cloned())
     }
 

@@ -110,7 +110,7 @@ impl VmMachine {
                 self.record_damage();
             }
         }
-        self.unconfirmed_id = None;
+        (self.unconfirmed_id, self.background.is_checking_upload) = (None, false);
     }
 
     /// Makes the newest stored snapshot the upload of a VM that has exited without one, if it can still

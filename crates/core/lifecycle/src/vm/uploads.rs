@@ -137,6 +137,7 @@ impl VmMachine {
     pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
         self.checkpoints.mark_unsaved();
         self.checkpoints.start_examination(self.has_open_requests(), host.now);
+        self.background.is_checking_upload = false;
         self.upload_count += 1;
         let id = SnapshotId {
             vm: self.key.vm,

@@ -24,17 +24,17 @@ fn create_small_request() -> NewSession {
 fn begin_restore(fixture: &mut Fixture) {
     fixture.state.mark_restored();
     let step = RecoveryStep::Begin { unix_micros: 0, lease_duration: Duration::ZERO };
-    fixture.commit(Command::Recover(step));
+    fixture.commit(RecoveryCommand::Recover(step));
 }
 
 #[test]
 fn failed_create_is_repeated_with_a_larger_size() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_small_request()));
+    fixture.commit(SessionCommand::Create(create_small_request(), None));
     fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
     fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
     let destruction = fixture.create_report("b", VmEvent::Destroyed { was_found: true });
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.commit(destruction);
     assert_eq!(fixture.get_host("b").vm_count(), 0);
 }
@@ -42,16 +42,28 @@ fn failed_create_is_repeated_with_a_larger_size() {
 #[test]
 fn commands_beyond_the_limits_are_refused() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_request("s")));
-    let Command::RegisterHost(registration) = fixture.create_registration("c") else { panic!() };
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
+    let Command::Host(HostCommand::Register(registration)) = fixture.create_registration("c")
+    else {
+        panic!()
+    };
     let failure = RestoreFailure { kind: RestoreFailureKind::Other, message: "x".repeat(100_000) };
     let huge_size = VmSize { memory_bytes: u64::MAX, disk_bytes: u64::MAX };
     let unassigned_report = |vm, contents| create_unassigned_report(vm, 1, contents);
     let reports = vec![unassigned_report(0, VmContents::Disposable); 10_000];
     let (host, incarnation) = (parse_name("a"), Incarnation(1));
     for (command, field) in [
-        (Command::RegisterHost(Registration { url: "x".repeat(100_000), ..registration }), "url"),
-        (Command::Report { host, incarnation, unix_millis: 0, reports }, "reports"),
+        (
+            Command::Host(HostCommand::Register(Registration {
+                url: "x".repeat(100_000),
+                ..registration
+            })),
+            "url",
+        ),
+        (
+            Command::Host(HostCommand::Report { host, incarnation, unix_millis: 0, reports }),
+            "reports",
+        ),
         (fixture.create_report("a", VmEvent::RestoreFailed(failure)), "message"),
         (fixture.wrap_report("a", unassigned_report(1, VmContents::Written(huge_size))), "memory"),
         (fixture.wrap_report("a", unassigned_report(2, VmContents::Disposable)), "vm"),
@@ -71,7 +83,7 @@ fn absurd_epoch_does_not_prevent_a_delete_or_a_restore() {
     let report = create_unassigned_report(1, u64::MAX, VmContents::Unknown);
     fixture.commit(fixture.wrap_report("a", report));
     assert_eq!(fixture.state.epoch_alarm_count(), 1);
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     begin_restore(&mut fixture);
     assert!(fixture.get_session().epoch() < Epoch(1 << 53));
 }
@@ -91,41 +103,41 @@ fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
     let vm = epoch.0.saturating_sub(rng.random_range(0..3));
     let unassigned_report = create_unassigned_report(vm, vm, choose_item(rng, contents));
     let mut commands = vec![
-        Command::CreateSession(create_request("s")),
-        Command::CreateSession(create_small_request()),
-        Command::Resume(get_session_id(), ResumeOptions::default()),
+        Command::Session(SessionCommand::Create(create_request("s"), None)),
+        Command::Session(SessionCommand::Create(create_small_request(), None)),
+        Command::Session(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None)),
         create_rollback(epoch.0),
-        Command::Evict(get_session_id(), epoch),
-        Command::Checkpoint(get_session_id(), epoch),
-        Command::Recover(RecoveryStep::StartAdoption),
-        Command::Recover(RecoveryStep::Finish),
-        Command::SetDraining {
+        Command::Session(SessionCommand::Evict(get_session_id(), epoch)),
+        Command::Session(SessionCommand::Checkpoint(get_session_id(), epoch)),
+        Command::Recovery(RecoveryCommand::Recover(RecoveryStep::StartAdoption)),
+        Command::Recovery(RecoveryCommand::Recover(RecoveryStep::Finish)),
+        Command::Host(HostCommand::SetDraining {
             host: parse_name(host),
             generation: fixture.get_host(host).generation(),
             is_draining: rng.random_ratio(1, 4),
-        },
-        Command::DegradeLease { lease: lease.clone(), term: TERM, state },
-        Command::RecordSilence {
+        }),
+        Command::Host(HostCommand::DegradeLease { lease: lease.clone(), term: TERM, state }),
+        Command::Host(HostCommand::RecordSilence {
             lease: lease.clone(),
             term: TERM,
             silence: std::time::Duration::from_secs(epoch.0 % 1000),
-        },
-        Command::RenewLease(lease),
-        Command::SetHostHealth {
+        }),
+        Command::Host(HostCommand::RenewLease(lease)),
+        Command::Placement(PlacementCommand::SetHostHealth {
             host: parse_name(host),
             incarnation: fixture.get_host(host).incarnation(),
             health: choose_item(rng, [HostHealth::Healthy, HostHealth::Unresponsive]),
-        },
-        Command::MoveRestore {
+        }),
+        Command::Placement(PlacementCommand::MoveRestore {
             session: get_session_id(),
             vm: VmId(vm),
             targets: vec![parse_name(host)],
-        },
+        }),
         fixture.create_registration(host),
         fixture.wrap_report(host, unassigned_report),
     ];
     if rng.random_ratio(1, 8) {
-        commands.push(Command::Delete(get_session_id(), None));
+        commands.push(Command::Session(SessionCommand::Delete(get_session_id(), None)));
     }
     if !fixture.get_host(host).get_assignment_update(LogIndex(0)).assignments.is_empty() {
         let events = [
@@ -177,7 +189,7 @@ fn mutated_commands_and_states_are_decoded_in_bounded_memory() {
     for command in [
         fixture.create_report("a", event),
         fixture.create_registration("c"),
-        Command::CreateSession(create_small_request()),
+        Command::Session(SessionCommand::Create(create_small_request(), None)),
     ] {
         let decode = |bytes: &[u8]| postcard::from_bytes_exact::<Command>(bytes).is_ok();
         fuzz_decoder(&postcard::to_vec(&command).unwrap(), 5000, decode);

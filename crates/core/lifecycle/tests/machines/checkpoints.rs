@@ -25,7 +25,7 @@ fn start_agent() -> Agent {
 fn start_draining_agent() -> Agent {
     let mut agent = start_agent();
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     agent
 }
 
@@ -174,12 +174,14 @@ fn drain_freezes_the_vm_only_for_the_remainder() {
     }
     agent.end_read_back(false);
     agent.perform(Action::Freeze, Observation::Frozen);
-    let (action, freeze_time) = (agent.next_action(), agent.view.now);
+    let action = agent.next_action();
     assert_eq!(agent.machine.get_upload_priority(), UploadPriority::High);
-    assert_eq!(agent.machine.take_pause_start(), None);
+    agent.advance_time(Duration::from_secs(3));
     agent.finish_upload(&action);
     assert_eq!(agent.cluster.get_session().state(), SessionState::Idle);
-    assert_eq!(agent.machine.take_pause_start(), Some(freeze_time));
+    assert!(matches!(agent.next_action(), Action::Destroy(_)));
+    agent.background_actions.retain(|action| matches!(action, Action::RecordPause(_)));
+    assert_eq!(agent.background_actions, [Action::RecordPause(Duration::from_secs(3))]);
 }
 
 #[test]
@@ -197,7 +199,7 @@ fn precopy_ends_when_the_remainder_is_small_or_does_not_halve() {
 fn evict_call_ends_the_precopy_and_makes_its_upload_urgent() {
     let mut agent = start_draining_agent();
     let precopy = agent.measure_sizes(1000, 1000);
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     agent.perform(Action::Freeze, Observation::Frozen);
     assert_eq!(agent.machine.get_upload_priority(), UploadPriority::Urgent);
     agent.finish_upload(&precopy);
@@ -236,7 +238,7 @@ fn clean_vm_is_only_measured_and_still_gets_a_final_capture() {
         (vec![5, 10, 15, 20, 25], vec![])
     );
     assert_eq!(agent.machine.get_unsaved_since(), None);
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     agent.perform(Action::Freeze, Observation::Frozen);
     assert!(matches!(agent.next_action(), Action::Upload(_)));
 }

@@ -8,15 +8,15 @@ use crate::fixture::*;
 /// verification and an unhealthy host.
 fn create_state() -> ClusterState {
     let mut fixture = Fixture::with_saved_session();
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     fixture.commit(fixture.create_completion("a"));
-    fixture.commit(Command::CreateSession(create_request("t")));
-    fixture.commit(Command::CreateSession(create_request("u")));
-    fixture.commit(Command::Delete(parse_name("t"), None));
+    fixture.commit(SessionCommand::Create(create_request("t"), None));
+    fixture.commit(SessionCommand::Create(create_request("u"), None));
+    fixture.commit(SessionCommand::Delete(parse_name("t"), None));
     fixture.register_host("b");
-    fixture.commit(Command::RequestVerification(get_session_id()));
+    fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
     let (incarnation, health) = (fixture.get_host("b").incarnation(), HostHealth::DiskFull);
-    fixture.commit(Command::SetHostHealth { host: parse_name("b"), incarnation, health });
+    fixture.commit(PlacementCommand::SetHostHealth { host: parse_name("b"), incarnation, health });
     fixture.state
 }
 
@@ -62,7 +62,10 @@ fn backup_with_any_changed_byte_is_refused_or_recovers_without_a_panic() {
         state.mark_restored();
         let mut fixture = Fixture { state, index: LogIndex(1 << 36) };
         let lease_duration = Timeouts::default().lease_duration;
-        fixture.commit(Command::Recover(RecoveryStep::Begin { unix_micros: 0, lease_duration }));
+        fixture.commit(RecoveryCommand::Recover(RecoveryStep::Begin {
+            unix_micros: 0,
+            lease_duration,
+        }));
         assert!(fixture.state.hosts().all(|host| host.vm_count() == 0), "byte {offset}");
         fixture.register_host("a");
     }

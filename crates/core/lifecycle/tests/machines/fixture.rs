@@ -51,7 +51,7 @@ impl Fixture {
     /// Returns a cluster in which session `s` is active on host `a` at epoch 1.
     pub(crate) fn with_active_session() -> Self {
         let mut fixture = Self::new();
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         fixture.report("a", VmEvent::Restored);
         fixture
     }
@@ -63,17 +63,17 @@ impl Fixture {
         fixture
     }
 
-    pub(crate) fn apply(&mut self, command: Command) -> Outcome {
+    pub(crate) fn apply(&mut self, command: impl Into<Command>) -> Outcome {
         self.index = self.index.next();
-        self.state.apply(TERM, self.index, command).0
+        self.state.apply(TERM, self.index, command.into()).0
     }
 
-    pub(crate) fn commit(&mut self, command: Command) -> Accepted {
+    pub(crate) fn commit(&mut self, command: impl Into<Command>) -> Accepted {
         self.apply(command).expect("the command is accepted")
     }
 
     /// Asserts that `command` leaves the whole state unchanged, and returns its outcome.
-    pub(crate) fn assert_no_effect(&mut self, command: Command) -> Outcome {
+    pub(crate) fn assert_no_effect(&mut self, command: impl Into<Command>) -> Outcome {
         let before = self.state.clone();
         let outcome = self.apply(command);
         assert_eq!(self.state, before);
@@ -82,7 +82,7 @@ impl Fixture {
 
     pub(crate) fn create_registration(&self, host: &str) -> Command {
         let host = parse_name(host);
-        Command::RegisterHost(Registration {
+        Command::Host(HostCommand::Register(Registration {
             previous_incarnation: self
                 .state
                 .get_host(&host)
@@ -94,7 +94,9 @@ impl Fixture {
             capacity: Capacity { max_vms: 2, memory_bytes: 8 << 30, disk_bytes: 40 << 30 },
             platform: None,
             lease_duration: Timeouts::default().lease_duration,
-        })
+            has_unassigned_vms: false,
+            is_disk_full: false,
+        }))
     }
 
     pub(crate) fn register_host(&mut self, host: &str) {
@@ -105,7 +107,11 @@ impl Fixture {
 
     pub(crate) fn report_inventory(&mut self, host: &str, inventory: VmInventory) {
         let incarnation = self.get_host(host).incarnation();
-        self.commit(Command::ReportInventory { host: parse_name(host), incarnation, inventory });
+        self.commit(HostCommand::ReportInventory {
+            host: parse_name(host),
+            incarnation,
+            inventory,
+        });
     }
 
     pub(crate) fn get_host(&self, host: &str) -> &Host {
@@ -143,12 +149,12 @@ impl Fixture {
 
     pub(crate) fn wrap_report(&self, host: &str, report: VmReport) -> Command {
         let incarnation = self.get_host(host).incarnation();
-        Command::Report {
+        Command::Host(HostCommand::Report {
             host: parse_name(host),
             incarnation,
             unix_millis: 0,
             reports: vec![report],
-        }
+        })
     }
 
     pub(crate) fn report(&mut self, host: &str, event: VmEvent) {
@@ -189,7 +195,7 @@ impl Fixture {
 
     /// Evicts session `s` from `host`, and reports its VM destroyed.
     pub(crate) fn evict_completely(&mut self, host: &str) {
-        self.commit(Command::Evict(get_session_id(), self.get_session().epoch()));
+        self.commit(SessionCommand::Evict(get_session_id(), self.get_session().epoch()));
         self.commit(self.create_completion(host));
         self.report(host, VmEvent::Destroyed { was_found: true });
     }
@@ -197,16 +203,16 @@ impl Fixture {
     /// Returns the command that ends the pending verification with `integrity`.
     pub(crate) fn create_verdict(&self, integrity: Integrity) -> Command {
         let session = self.get_session();
-        Command::RecordVerification {
+        Command::Integrity(IntegrityCommand::RecordVerification {
             session: get_session_id(),
             snapshot: session.saved_id().expect("the session is saved"),
             examined_index: session.pending_verification().expect("a verification is pending"),
             damage: (integrity == Integrity::Corrupt).then(|| "object x is missing".to_owned()),
-        }
+        })
     }
 
     pub(crate) fn resume(&mut self) -> Outcome {
-        self.apply(Command::Resume(get_session_id(), ResumeOptions::default()))
+        self.apply(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None))
     }
 
     pub(crate) fn get_lease_id(&self, host: &str) -> LeaseId {
@@ -219,21 +225,26 @@ impl Fixture {
     }
 
     pub(crate) fn degrade_lease(&mut self, host: &str, state: LeaseState) {
-        self.commit(Command::DegradeLease { lease: self.get_lease_id(host), term: TERM, state });
+        self.commit(HostCommand::DegradeLease {
+            lease: self.get_lease_id(host),
+            term: TERM,
+            state,
+        });
     }
 
     /// Renews `host`'s lease, and reports its VM present.
     pub(crate) fn return_host(&mut self, host: &str) {
-        self.commit(Command::RenewLease(self.get_lease_id(host)));
+        self.commit(HostCommand::RenewLease(self.get_lease_id(host)));
         self.report(host, VmEvent::Present);
     }
 }
 
 pub(crate) fn create_rollback(epoch: u64) -> Command {
-    Command::Resume(
+    Command::Session(SessionCommand::Resume(
         get_session_id(),
         ResumeOptions { allow_rollback: true, epoch: Some(Epoch(epoch)), host: None },
-    )
+        None,
+    ))
 }
 
 pub(crate) fn create_restore_failure(kind: RestoreFailureKind) -> VmEvent {

@@ -6,7 +6,11 @@ use sandplane_lifecycle::*;
 use crate::fixture::*;
 
 fn create_drain(generation: u64, is_draining: bool) -> Command {
-    Command::SetDraining { host: parse_name("a"), generation: Generation(generation), is_draining }
+    Command::Host(HostCommand::SetDraining {
+        host: parse_name("a"),
+        generation: Generation(generation),
+        is_draining,
+    })
 }
 
 #[test]
@@ -14,15 +18,15 @@ fn placement_respects_vm_slots_and_memory() {
     let mut fixture = Fixture::new();
     let oversized = NewSession { memory_bytes: Some(9 << 30), ..create_request("large") };
     assert_eq!(
-        fixture.assert_no_effect(Command::CreateSession(oversized)),
+        fixture.assert_no_effect(SessionCommand::Create(oversized, None)),
         Err(Refusal::NoCapacity)
     );
     for id in ["s", "t", "u", "v"] {
-        fixture.commit(Command::CreateSession(create_request(id)));
+        fixture.commit(SessionCommand::Create(create_request(id), None));
     }
     assert_eq!((fixture.get_host("a").vm_count(), fixture.get_host("b").vm_count()), (2, 2));
     assert_eq!(
-        fixture.assert_no_effect(Command::CreateSession(create_request("w"))),
+        fixture.assert_no_effect(SessionCommand::Create(create_request("w"), None)),
         Err(Refusal::NoCapacity)
     );
 }
@@ -52,23 +56,27 @@ fn placement_requires_the_platform_of_the_template() {
     let origin =
         SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform: platform.clone() };
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
-    fixture.commit(Command::AddTemplate(Template {
+    fixture.commit(CatalogCommand::AddTemplate(Template {
         name: name.clone(),
         size: VmSize::DEFAULT,
         snapshot,
     }));
-    let create = Command::CreateSession(NewSession { template: Some(name), ..create_request("s") });
+    let create = Command::Session(SessionCommand::Create(
+        NewSession { template: Some(name), ..create_request("s") },
+        None,
+    ));
     let expected = Err(Refusal::NoCompatibleHost(platform.clone()));
     assert_eq!(fixture.assert_no_effect(create.clone()), expected);
 
-    let Command::RegisterHost(registration) = fixture.create_registration("c") else {
+    let Command::Host(HostCommand::Register(registration)) = fixture.create_registration("c")
+    else {
         unreachable!()
     };
-    fixture.commit(Command::RegisterHost(Registration { platform, ..registration }));
+    fixture.commit(HostCommand::Register(Registration { platform, ..registration }));
     for id in ["t", "u", "v", "w"] {
-        fixture.commit(Command::CreateSession(create_request(id)));
+        fixture.commit(SessionCommand::Create(create_request(id), None));
     }
-    let stand_in = Command::CreateSession(create_request("x"));
+    let stand_in = Command::Session(SessionCommand::Create(create_request("x"), None));
     assert_eq!(fixture.assert_no_effect(stand_in), Err(Refusal::NoCapacity));
     fixture.commit(create);
     assert_eq!(fixture.get_assignment("c").session, get_session_id());
@@ -83,7 +91,7 @@ fn suspect_host_keeps_its_bindings_and_loses_its_restores() {
     assert_eq!(fixture.get_assignment("a"), assignment);
 
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.degrade_lease("a", LeaseState::Suspect);
     fixture.assert_state(Resuming, 2);
     assert_eq!(fixture.get_assignment("b").intent, Intent::Restore);
@@ -114,7 +122,7 @@ fn silence_retires_no_vm_and_a_returning_host_loses_nothing() {
 #[test]
 fn returning_host_continues_an_eviction_under_a_new_attempt() {
     let mut fixture = Fixture::with_active_session();
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     fixture.degrade_lease("a", LeaseState::Expired);
     fixture.return_host("a");
     fixture.assert_state(Evicting, 3);
@@ -159,11 +167,11 @@ fn returning_vm_rewrites_a_corrupt_snapshot() {
 #[test]
 fn vm_follows_the_lease_of_the_incarnation_that_last_reported_it() {
     let mut fixture = Fixture::with_active_session();
-    let old_expiry = Command::DegradeLease {
+    let old_expiry = Command::Host(HostCommand::DegradeLease {
         lease: fixture.get_lease_id("a"),
         term: TERM,
         state: LeaseState::Expired,
-    };
+    });
     let old_report = fixture.create_report("a", VmEvent::Exited);
     let registration = fixture.create_registration("a");
     fixture.commit(registration.clone());
@@ -187,10 +195,10 @@ fn absence_from_a_new_disk_does_not_confirm_a_delete() {
     let mut fixture = Fixture::with_active_session();
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     fixture.report("a", VmEvent::Destroyed { was_found: false });
     assert!(fixture.get_session().has_answering_retired_vm());
-    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    fixture.commit(HostCommand::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
     assert!(!fixture.get_session().has_answering_retired_vm());
     assert_eq!(fixture.get_host("a").vm_count(), 0);
 }
@@ -201,7 +209,7 @@ fn retirement_outlasts_the_earlier_lease_until_the_host_reports_it() {
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
     fixture.report("a", VmEvent::Exited);
-    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    fixture.commit(HostCommand::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
     assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
     fixture.report("a", VmEvent::Destroyed { was_found: true });
     assert_eq!(fixture.get_host("a").vm_count(), 0);
@@ -211,13 +219,13 @@ fn retirement_outlasts_the_earlier_lease_until_the_host_reports_it() {
 fn vms_lost_with_a_disk_take_no_capacity_on_the_returned_host() {
     let mut fixture = Fixture::with_saved_session();
     for id in ["t", "u", "v"] {
-        fixture.commit(Command::CreateSession(create_request(id)));
+        fixture.commit(SessionCommand::Create(create_request(id), None));
         let host = fixture.state.get_session(&parse_name(id)).unwrap().host().unwrap().clone();
         fixture.report(host.as_str(), VmEvent::Restored);
     }
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
-    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Lost });
+    fixture.commit(HostCommand::DegradeLease { lease, term: TERM, state: LeaseState::Lost });
     fixture.report("a", VmEvent::Absent);
     fixture.commit(create_rollback(2));
     assert_eq!(fixture.get_session().host(), Some(&parse_name("a")));
@@ -257,7 +265,7 @@ fn undrain_leaves_a_vm_whose_drain_was_deferred_on_its_host() {
 #[test]
 fn only_a_silent_host_can_be_confirmed_lost() {
     let mut fixture = Fixture::with_saved_session();
-    let confirmation = Command::ConfirmLost(parse_name("a"), Incarnation(1));
+    let confirmation = Command::Host(HostCommand::ConfirmLost(parse_name("a"), Incarnation(1)));
     assert_eq!(
         fixture.assert_no_effect(confirmation.clone()),
         Err(Refusal::HostAlive(parse_name("a")))
@@ -295,14 +303,15 @@ fn unassigned_vm_is_retired_only_if_the_record_proves_it() {
 fn an_unfrozen_vm_never_moves_to_a_shorter_lease() {
     let mut fixture = Fixture::with_active_session();
     let lease = fixture.get_lease_id("a");
-    let Command::RegisterHost(mut registration) = fixture.create_registration("a") else {
+    let Command::Host(HostCommand::Register(mut registration)) = fixture.create_registration("a")
+    else {
         panic!("expected RegisterHost")
     };
     registration.lease_duration /= 2;
-    fixture.commit(Command::RegisterHost(registration));
+    fixture.commit(HostCommand::Register(registration));
     fixture.assert_no_effect(fixture.create_report("a", VmEvent::Located)).unwrap();
 
-    fixture.commit(Command::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
+    fixture.commit(HostCommand::DegradeLease { lease, term: TERM, state: LeaseState::Expired });
     fixture.assert_state(Unreachable, 2);
     fixture.report("a", VmEvent::Located);
     fixture.assert_state(Active, 3);
@@ -314,11 +323,11 @@ fn vm_stops_blocking_a_drain_once_it_is_absent_and_its_lease_is_lost() {
     let lease = fixture.get_lease_id("a");
     fixture.register_host("a");
     let (host, generation) = (parse_name("a"), Generation(0));
-    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    fixture.commit(HostCommand::SetDraining { host, generation, is_draining: true });
     fixture.report("a", VmEvent::Absent);
     for state in [LeaseState::Expired, LeaseState::Lost] {
         assert_eq!(fixture.get_host("a").state(), HostState::Draining);
-        fixture.commit(Command::DegradeLease { lease: lease.clone(), term: TERM, state });
+        fixture.commit(HostCommand::DegradeLease { lease: lease.clone(), term: TERM, state });
     }
     assert_eq!(fixture.get_host("a").state(), HostState::Drained);
     assert!(fixture.get_session().is_rollback_required());

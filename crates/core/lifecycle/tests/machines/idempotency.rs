@@ -8,10 +8,12 @@ use crate::fixture::*;
 
 #[test]
 fn only_a_repeat_of_the_last_drain_or_undrain_is_accepted() {
-    let create_command = |generation, is_draining| Command::SetDraining {
-        host: parse_name("a"),
-        generation: Generation(generation),
-        is_draining,
+    let create_command = |generation, is_draining| {
+        Command::Host(HostCommand::SetDraining {
+            host: parse_name("a"),
+            generation: Generation(generation),
+            is_draining,
+        })
     };
     let mut fixture = Fixture::with_active_session();
     for (generation, is_draining) in [(0, true), (1, false), (2, true)] {
@@ -26,10 +28,12 @@ fn only_a_repeat_of_the_last_drain_or_undrain_is_accepted() {
 
 #[test]
 fn duplicate_idle_timeout_is_not_activity_and_reverts_nothing() {
-    let create_command = |generation, seconds| Command::UpdateIdleTimeout {
-        session: get_session_id(),
-        generation: Generation(generation),
-        timeout: Some(Duration::from_secs(seconds)),
+    let create_command = |generation, seconds| {
+        Command::Session(SessionCommand::UpdateIdleTimeout {
+            session: get_session_id(),
+            generation: Generation(generation),
+            timeout: Some(Duration::from_secs(seconds)),
+        })
     };
     let mut fixture = Fixture::with_active_session();
     fixture.commit(create_command(0, 60));
@@ -41,8 +45,9 @@ fn duplicate_idle_timeout_is_not_activity_and_reverts_nothing() {
 
 #[test]
 fn claimed_drain_belongs_to_one_request() {
-    let claim =
-        |generation, id| Command::ClaimDrain(parse_name("a"), Generation(generation), CallId(id));
+    let claim = |generation, id| {
+        Command::Host(HostCommand::ClaimDrain(parse_name("a"), Generation(generation), CallId(id)))
+    };
     let mut fixture = Fixture::with_active_session();
     fixture.commit(claim(0, 1));
     fixture.assert_no_effect(claim(0, 1)).unwrap();
@@ -57,17 +62,17 @@ fn claimed_drain_belongs_to_one_request() {
 #[test]
 fn session_does_not_inherit_the_idle_timeout_of_a_failed_create() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_request("s")));
-    let update = Command::UpdateIdleTimeout {
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
+    let update = Command::Session(SessionCommand::UpdateIdleTimeout {
         session: get_session_id(),
         generation: Generation(0),
         timeout: Some(Duration::from_secs(2)),
-    };
+    });
     fixture.commit(update.clone());
     for host in ["a", "b"] {
         fixture.report(host, create_restore_failure(RestoreFailureKind::Other));
     }
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     assert_eq!(fixture.get_session().idle_timeout(), None);
     fixture.assert_no_effect(update).unwrap_err();
 }

@@ -12,8 +12,16 @@ fn get_integrity(fixture: &Fixture) -> Integrity {
 }
 
 fn verify_snapshot(fixture: &mut Fixture, result: Integrity) {
-    fixture.commit(Command::RequestVerification(get_session_id()));
+    fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
     fixture.commit(fixture.create_verdict(result));
+}
+
+fn create_saved_session(version: RulesVersion) -> Fixture {
+    let mut fixture = Fixture::with_rules(version);
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
+    fixture.report("a", VmEvent::Restored);
+    fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
+    fixture
 }
 
 fn create_idle_session() -> Fixture {
@@ -49,7 +57,7 @@ fn repair_revives_a_session_and_late_verdicts_change_nothing() {
     let mut fixture = create_idle_session();
     let mut verdicts = Vec::new();
     for result in [Corrupt, Intact, Corrupt, Intact] {
-        fixture.commit(Command::RequestVerification(get_session_id()));
+        fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
         for late_verdict in verdicts.clone() {
             assert_eq!(fixture.assert_no_effect(late_verdict), Err(Refusal::StaleObservation));
         }
@@ -94,7 +102,7 @@ fn create_unreachable_session() -> Fixture {
 fn rollback_that_gives_up_a_vm_starts_only_after_the_pending_verification() {
     for (verdict, refusal) in [(Intact, None), (Corrupt, Some(Refusal::NothingSaved))] {
         let mut fixture = create_unreachable_session();
-        fixture.commit(Command::RequestVerification(get_session_id()));
+        fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
         let outcome = fixture.assert_no_effect(create_rollback(2));
         assert_eq!(outcome, Err(Refusal::AwaitingVerification));
         fixture.commit(fixture.create_verdict(verdict));
@@ -104,15 +112,22 @@ fn rollback_that_gives_up_a_vm_starts_only_after_the_pending_verification() {
 
 #[test]
 fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
-    for verdict in [None, Some(Corrupt), Some(Intact)] {
+    for (verdict, is_restored_first) in
+        [(Corrupt, false), (Corrupt, true), (Intact, false), (Intact, true)]
+    {
         let mut fixture = create_unreachable_session();
         fixture.commit(create_rollback(2));
-        fixture.commit(Command::RequestVerification(get_session_id()));
-        if let Some(verdict) = verdict {
-            fixture.commit(fixture.create_verdict(verdict));
+        assert!(fixture.get_assignment("b").is_verification_required);
+        fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
+        let mut commands =
+            [fixture.create_verdict(verdict), fixture.create_report("b", VmEvent::Restored)];
+        commands.rotate_left(is_restored_first.into());
+        for command in commands {
+            fixture.assert_state(SessionState::Resuming, 3);
+            assert_eq!(fixture.get_assignment("a").intent, Intent::Hold);
+            fixture.commit(command);
         }
-        fixture.report("b", VmEvent::Restored);
-        if verdict == Some(Intact) {
+        if verdict == Intact {
             assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
             continue;
         }
@@ -125,10 +140,11 @@ fn rollback_gives_up_a_vm_only_if_the_snapshot_is_intact_at_the_activation() {
     }
 }
 
-/// Returns a cluster after a rollback that the healthy host `b` failed, and whose restore host `c` completed
+/// Returns a cluster of version 4 after a rollback that the healthy host `b` failed, and whose restore host `c` completed
 /// during the verification. `c` now has `health`.
 fn create_abandoned_rollback(health: HostHealth) -> Fixture {
-    let mut fixture = create_unreachable_session();
+    let mut fixture = create_saved_session(RulesVersion::Version4);
+    fixture.degrade_lease("a", LeaseState::Expired);
     fixture.commit(create_rollback(2));
     fixture.register_host("c");
     fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
@@ -137,7 +153,11 @@ fn create_abandoned_rollback(health: HostHealth) -> Fixture {
     for (host, health) in [("b", HostHealth::Healthy), ("c", health)] {
         fixture.report(host, VmEvent::Destroyed { was_found: true });
         let incarnation = fixture.get_host(host).incarnation();
-        fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
+        fixture.commit(PlacementCommand::SetHostHealth {
+            host: parse_name(host),
+            incarnation,
+            health,
+        });
     }
     fixture.commit(fixture.create_verdict(Intact));
     fixture
@@ -163,7 +183,7 @@ fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() 
         untried_host.into_iter().for_each(|host| fixture.register_host(host));
         let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
         let options = ResumeOptions { allow_rollback: true, epoch, host };
-        fixture.commit(Command::Resume(get_session_id(), options));
+        fixture.commit(SessionCommand::Resume(get_session_id(), options, None));
         if health != Healthy && expected_host == "c" {
             fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
         }
@@ -183,7 +203,11 @@ fn retry_of_an_abandoned_rollback_prefers_a_recovered_host_to_an_unhealthy_one()
     {
         let mut fixture = create_abandoned_rollback(retry_host_health);
         let incarnation = fixture.get_host("b").incarnation();
-        fixture.commit(Command::SetHostHealth { host: parse_name("b"), incarnation, health });
+        fixture.commit(PlacementCommand::SetHostHealth {
+            host: parse_name("b"),
+            incarnation,
+            health,
+        });
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
         assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
         fixture.report("b", VmEvent::Restored);
@@ -211,7 +235,11 @@ fn retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host() {
         fixture.report("b", VmEvent::Destroyed { was_found: true });
         fixture.register_host("c");
         let incarnation = fixture.get_host("c").incarnation();
-        fixture.commit(Command::SetHostHealth { host: parse_name("c"), incarnation, health });
+        fixture.commit(PlacementCommand::SetHostHealth {
+            host: parse_name("c"),
+            incarnation,
+            health,
+        });
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
         assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
     }
@@ -221,14 +249,11 @@ fn retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host() {
 fn rollback_to_a_suspect_snapshot_proceeds_after_an_exit_and_before_version_4() {
     let mut exited = Fixture::with_saved_session();
     exited.report("a", VmEvent::Exited);
-    let mut released = Fixture::with_rules(RulesVersion::Version3);
-    released.commit(Command::CreateSession(create_request("s")));
-    released.report("a", VmEvent::Restored);
-    released.report("a", released.create_stored_event("a", SnapshotPurpose::Checkpoint));
-    for mut fixture in [exited, released] {
+    for mut fixture in [exited, create_saved_session(RulesVersion::Version3)] {
         fixture.degrade_lease("a", LeaseState::Expired);
-        fixture.commit(Command::RequestVerification(get_session_id()));
+        fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
+        assert!(!fixture.get_assignment("b").is_verification_required);
         fixture.report("b", VmEvent::Restored);
         assert_eq!(fixture.get_session().rollback_count(), 1);
     }
@@ -249,9 +274,9 @@ fn read_that_began_before_a_report_does_not_clear_it() {
 #[test]
 fn eviction_cannot_build_on_a_suspect_snapshot() {
     let mut fixture = Fixture::with_saved_session();
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     let incremental = fixture.create_completion("a");
-    fixture.commit(Command::RequestVerification(get_session_id()));
+    fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
     let replaced_verdict = fixture.create_verdict(Corrupt);
     fixture.assert_no_effect(incremental).unwrap();
 
@@ -270,7 +295,7 @@ fn corrupt_snapshot_is_rewritten_once_and_a_partial_one_ends_the_eviction() {
     fixture.commit(fixture.create_verdict(Corrupt));
     assert_eq!(fixture.get_assignment("a").pending_checkpoint, None);
 
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     let purpose = SnapshotPurpose::Eviction(Attempt(1));
     fixture.commit(create_snapshot(&fixture, SnapshotBasis::Partial, purpose));
     assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
@@ -283,7 +308,7 @@ fn corrupt_snapshot_is_rewritten_once_and_a_partial_one_ends_the_eviction() {
 #[test]
 fn last_snapshot_of_an_exited_vm_is_recorded_and_verified_from_version_3() {
     let mut fixture = Fixture::with_rules(RulesVersion::Version2);
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.report("a", VmEvent::Restored);
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
     fixture.report("a", VmEvent::DamageFound);
@@ -303,9 +328,9 @@ fn create_session_from_template() -> (Fixture, TemplateName) {
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
     let mut fixture = Fixture::new();
     let template = Template { name: name.clone(), size: VmSize::DEFAULT, snapshot };
-    fixture.commit(Command::AddTemplate(template));
+    fixture.commit(CatalogCommand::AddTemplate(template));
     let request = NewSession { template: Some(name.clone()), ..create_request("s") };
-    fixture.commit(Command::CreateSession(request));
+    fixture.commit(SessionCommand::Create(request, None));
     fixture.report("a", VmEvent::Restored);
     (fixture, name)
 }
@@ -314,7 +339,7 @@ fn create_session_from_template() -> (Fixture, TemplateName) {
 fn failed_create_reports_its_template_without_affecting_other_vms() {
     let (mut fixture, name) = create_session_from_template();
     let request = NewSession { template: Some(name), ..create_request("t") };
-    fixture.commit(Command::CreateSession(request));
+    fixture.commit(SessionCommand::Create(request, None));
     fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
     let reports: Vec<_> =
         fixture.state.list_damaged_templates().map(|(_, damage)| damage).collect();
@@ -327,8 +352,8 @@ fn unsavable_vm_of_a_damaged_template_is_given_up_after_a_verification() {
     for (verdict, state) in [(Intact, SessionState::Idle), (Corrupt, SessionState::Dead)] {
         let (mut fixture, name) = create_session_from_template();
         fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
-        fixture.commit(Command::ReportTemplateDamage(name));
-        fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+        fixture.commit(CatalogCommand::ReportTemplateDamage(name));
+        fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
         fixture.report("a", VmEvent::Unsavable);
         fixture.assert_state(SessionState::Evicting, 1);
         assert_eq!(fixture.state.list_pending_verifications().len(), 1);
@@ -343,7 +368,7 @@ fn rollback_gives_up_the_vm_of_a_damaged_template_only_after_a_verification() {
     let (mut fixture, name) = create_session_from_template();
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
     fixture.degrade_lease("a", LeaseState::Expired);
-    fixture.commit(Command::ReportTemplateDamage(name));
+    fixture.commit(CatalogCommand::ReportTemplateDamage(name));
     assert_eq!(fixture.assert_no_effect(create_rollback(2)), Err(Refusal::AwaitingVerification));
     verify_snapshot(&mut fixture, Intact);
     fixture.commit(create_rollback(2));
@@ -355,7 +380,7 @@ fn rollback_gives_up_the_vm_of_a_damaged_template_only_after_a_verification() {
 fn snapshot_is_verified_once_after_each_resume_before_a_rollback_is_offered() {
     let mut fixture = Fixture::with_saved_session();
     for (verdict, state) in [(Intact, SessionState::Idle), (Corrupt, SessionState::Dead)] {
-        fixture.commit(Command::Evict(get_session_id(), fixture.get_session().epoch()));
+        fixture.commit(SessionCommand::Evict(get_session_id(), fixture.get_session().epoch()));
         for _ in 0..2 {
             fixture.report("a", VmEvent::Unsavable);
             assert_eq!(fixture.get_session().state(), SessionState::Evicting);
@@ -372,7 +397,7 @@ fn snapshot_is_verified_once_after_each_resume_before_a_rollback_is_offered() {
 #[test]
 fn unsavable_vm_of_an_unavailable_host_is_awaited_until_that_host_is_lost() {
     let mut fixture = Fixture::with_active_session();
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     fixture.report("a", VmEvent::Unsavable);
     let get_reason = |it: &Fixture| it.state.get_dead_reason(&it.get_session());
     let mut restarted = Fixture { state: fixture.state.clone(), index: fixture.index };
@@ -393,7 +418,7 @@ fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
     let (mut fixture, name) = create_session_from_template();
     let incremental = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
     let report_indexes =
-        [(); 2].map(|()| fixture.commit(Command::ReportTemplateDamage(name.clone())).index);
+        [(); 2].map(|()| fixture.commit(CatalogCommand::ReportTemplateDamage(name.clone())).index);
     fixture.assert_no_effect(fixture.create_report("a", incremental)).unwrap();
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
     assert_eq!(get_integrity(&fixture), Intact);
@@ -403,7 +428,8 @@ fn damaged_template_requires_a_rewrite_from_its_present_and_later_vms() {
     fixture.resume().unwrap();
     fixture.report("a", VmEvent::Restored);
     for (report_index, is_latest) in report_indexes.into_iter().zip([false, true]) {
-        let outcome = fixture.apply(Command::ClearTemplateDamage(name.clone(), report_index));
+        let outcome =
+            fixture.apply(CatalogCommand::ClearTemplateDamage(name.clone(), report_index));
         assert_eq!(outcome.is_ok(), is_latest);
         assert_eq!(fixture.get_assignment("a").is_rewrite_required, !is_latest);
     }

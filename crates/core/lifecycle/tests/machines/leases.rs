@@ -34,7 +34,7 @@ impl Leader {
     fn collect_commands(&mut self, fixture: &Fixture, second: u64) -> Vec<Command> {
         (self.second..=second).for_each(|second| self.confirm_quorum_at(second));
         let mut commands = self.timers.collect_due_commands(&fixture.state, &Timeouts::default());
-        commands.retain(|command| matches!(command, Command::DegradeLease { lease, .. } if lease.host.as_str() == "a"));
+        commands.retain(|command| matches!(command, Command::Host(HostCommand::DegradeLease { lease, .. }) if lease.host.as_str() == "a"));
         commands
     }
 
@@ -123,7 +123,9 @@ fn slow_confirmations_delay_the_timers_but_do_not_stop_them() {
         let confirmation_count = (0..100).find(|&index| {
             timers.record_quorum(&timeouts, at_second(index * u64::from(factor)));
             let commands = timers.collect_due_commands(&fixture.state, &timeouts);
-            commands.iter().any(|command| matches!(command, Command::DegradeLease { .. }))
+            commands
+                .iter()
+                .any(|command| matches!(command, Command::Host(HostCommand::DegradeLease { .. })))
         });
         assert_eq!(confirmation_count, Some(4));
     }
@@ -190,7 +192,7 @@ fn lease_that_begins_without_a_grant_is_timed() {
     let loss = leader.collect_commands(&fixture, 600).pop().unwrap();
     fixture.commit(loss);
     assert_eq!(leader.collect_commands(&fixture, 601), []);
-    fixture.commit(Command::RenewLease(fixture.get_lease_id("a")));
+    fixture.commit(HostCommand::RenewLease(fixture.get_lease_id("a")));
     assert_eq!(leader.collect_commands(&fixture, 700), []);
     assert_eq!(leader.collect_commands(&fixture, 710).len(), 1);
     fixture.register_host("a");
@@ -207,7 +209,7 @@ fn lease_of_an_earlier_release_does_not_expire_before_the_host_is_lost() {
         let mut fixture = Fixture { state: ClusterState::default(), index: LogIndex(0) };
         fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
         fixture.commit(fixture.create_registration("a"));
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         fixture.report("a", VmEvent::Restored);
         fixture.commit(Command::UpgradeRules(RulesVersion::Version4));
         (fixture, Leader::new(TERM))
@@ -275,7 +277,7 @@ fn recorded_silence_ends_with_a_renewal() {
     let mut fixture = Fixture::with_saved_session();
     run_new_leader(&mut fixture, 110);
     let (lease, silence) = (fixture.get_lease_id("a"), Duration::from_secs(120));
-    let late_record = Command::RecordSilence { lease, term: TERM, silence };
+    let late_record = Command::Host(HostCommand::RecordSilence { lease, term: TERM, silence });
     fixture.return_host("a");
     assert!(fixture.assert_no_effect(late_record).is_err());
     Leader::new(TERM).assert_states(&mut fixture, &[(0, Ready), (122, Suspect), (123, Expired)]);
@@ -298,11 +300,12 @@ fn live_lease_is_renewed_before_a_grant_once_its_silence_can_be_recorded() {
     let (mut fixture, mut leader) = (Fixture::with_active_session(), Leader::new(TERM));
     leader.collect_commands(&fixture, 0);
     leader.collect_commands(&fixture, 4);
-    let renewal = Command::RenewLease(fixture.get_lease_id("a"));
+    let renewal = Command::Host(HostCommand::RenewLease(fixture.get_lease_id("a")));
     assert_eq!(leader.request_grant(&fixture, 4), GrantDecision::RenewFirst(renewal.clone()));
 
     let (lease, silence) = (fixture.get_lease_id("a"), Duration::from_secs(4));
-    let create_record = |term| Command::RecordSilence { lease: lease.clone(), term, silence };
+    let create_record =
+        |term| Command::Host(HostCommand::RecordSilence { lease: lease.clone(), term, silence });
     assert_eq!(fixture.assert_no_effect(create_record(Term(0))), Err(Refusal::StaleObservation));
     fixture.commit(create_record(TERM));
     let mut leader = Leader::new(TERM);

@@ -11,6 +11,7 @@ mod leases;
 mod names;
 mod placement;
 mod recovery;
+mod released_transitions;
 mod resumes;
 mod retention;
 mod rules;

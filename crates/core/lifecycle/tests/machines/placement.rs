@@ -9,7 +9,7 @@ use crate::fixture::*;
 
 fn resume_on(fixture: &mut Fixture, host: &str) {
     let options = ResumeOptions { host: Some(parse_name(host)), ..ResumeOptions::default() };
-    fixture.commit(Command::Resume(get_session_id(), options));
+    fixture.commit(SessionCommand::Resume(get_session_id(), options, None));
 }
 
 /// Returns a cluster of empty hosts, in which session `s` is idle and last ran on host `b`.
@@ -45,7 +45,7 @@ fn pinned_host_overrides_the_last_host() {
 fn overloaded_or_silent_last_host_is_avoided() {
     let mut fixture = Fixture::with_active_session();
     fixture.evict_completely("a");
-    fixture.commit(Command::CreateSession(create_request("t")));
+    fixture.commit(SessionCommand::Create(create_request("t"), None));
     assert_eq!(get_host_name(&fixture, "t"), "a");
     fixture.resume().unwrap();
     assert_eq!(get_host_name(&fixture, "s"), "b");
@@ -60,13 +60,17 @@ fn overloaded_or_silent_last_host_is_avoided() {
 fn only_host_with_enough_memory_is_found_among_many() {
     let mut fixture = Fixture::new();
     (0..100).for_each(|number| fixture.register_host(&format!("small-{number}")));
-    let Command::RegisterHost(mut registration) = fixture.create_registration("z") else {
+    let Command::Host(HostCommand::Register(mut registration)) = fixture.create_registration("z")
+    else {
         unreachable!()
     };
     registration.capacity.memory_bytes = 9 << 30;
-    fixture.commit(Command::RegisterHost(registration));
+    fixture.commit(HostCommand::Register(registration));
     let create_large_session = |id| {
-        Command::CreateSession(NewSession { memory_bytes: Some(9 << 30), ..create_request(id) })
+        Command::Session(SessionCommand::Create(
+            NewSession { memory_bytes: Some(9 << 30), ..create_request(id) },
+            None,
+        ))
     };
     fixture.commit(create_large_session("s"));
     assert_eq!(get_host_name(&fixture, "s"), "z");
@@ -77,7 +81,7 @@ fn only_host_with_enough_memory_is_found_among_many() {
 fn update_has_only_the_assignments_that_changed() {
     let mut fixture = Fixture::with_active_session();
     for id in ["t", "u"] {
-        fixture.commit(Command::CreateSession(create_request(id)));
+        fixture.commit(SessionCommand::Create(create_request(id), None));
     }
     let since_index = fixture.index;
     fixture.resume().unwrap();
@@ -92,12 +96,16 @@ fn update_has_only_the_assignments_that_changed() {
 
 fn set_health(fixture: &mut Fixture, host: &str, health: HostHealth) {
     let incarnation = fixture.get_host(host).incarnation();
-    fixture.commit(Command::SetHostHealth { host: parse_name(host), incarnation, health });
+    fixture.commit(PlacementCommand::SetHostHealth { host: parse_name(host), incarnation, health });
 }
 
 fn create_move(fixture: &Fixture, target: &str) -> Command {
     let vm = VmId(fixture.get_session().epoch().0);
-    Command::MoveRestore { session: get_session_id(), vm, targets: vec![parse_name(target)] }
+    Command::Placement(PlacementCommand::MoveRestore {
+        session: get_session_id(),
+        vm,
+        targets: vec![parse_name(target)],
+    })
 }
 
 #[test]
@@ -257,7 +265,7 @@ fn one_failed_restore_marks_its_host_only_in_version_3() {
         (RulesVersion::Version4, HostHealth::Healthy),
     ] {
         let mut fixture = Fixture::with_rules(version);
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
         assert_eq!(fixture.get_host("a").health(), expected);
     }
@@ -270,7 +278,7 @@ fn failed_restore_marks_its_host_only_once_another_host_has_completed_it() {
         (VmEvent::Restored, HostHealth::RestoreFailed),
     ] {
         let mut fixture = Fixture::new();
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         fixture.report("a", create_restore_failure(RestoreFailureKind::DamagedRead));
         fixture.report("b", second_event);
         let health = ["a", "b"].map(|host| fixture.get_host(host).health());
@@ -281,7 +289,7 @@ fn failed_restore_marks_its_host_only_once_another_host_has_completed_it() {
 /// Creates a session from template `t0`, and fails its restore on every host that it tries.
 fn fail_create(fixture: &mut Fixture, kind: RestoreFailureKind) -> BTreeSet<String> {
     let template = Some(parse_name("t0"));
-    fixture.commit(Command::CreateSession(NewSession { template, ..create_request("s") }));
+    fixture.commit(SessionCommand::Create(NewSession { template, ..create_request("s") }, None));
     let fail_restore = |_| {
         let host = get_host_name(fixture, "s");
         // Until its VM is destroyed, a host is avoided for its load.
@@ -313,7 +321,7 @@ fn failed_create_marks_no_host_if_none_is_untried_or_its_template_is_damaged() {
         let mut fleet = Fleet::new(RulesVersion::Version4, 1);
         fleet.add_hosts("h", host_count);
         if is_damage_confirmed {
-            fleet.fixture.commit(Command::ReportTemplateDamage(parse_name("t0")));
+            fleet.fixture.commit(CatalogCommand::ReportTemplateDamage(parse_name("t0")));
         }
         fail_create(&mut fleet.fixture, RestoreFailureKind::DamagedRead);
         assert!(fleet.fixture.state.hosts().all(|host| host.health() == HostHealth::Healthy));
@@ -334,7 +342,7 @@ fn hosts_that_a_restore_has_left_are_its_last_targets() {
             .into_iter()
             .collect::<Vec<_>>()
     };
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.commit(create_move(fixture, "h1"));
     assert_eq!(list_targets(fixture, false), ["h2"]);
     assert_eq!(list_targets(fixture, true), ["h0", "h2"]);
@@ -348,7 +356,7 @@ fn retired_vms_keep_a_restore_from_moving_only_before_version_4() {
         let mut fleet = Fleet::new(version, 0);
         fleet.add_hosts("h", 21);
         let fixture = &mut fleet.fixture;
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         let moves = (1..=20).map(|it| fixture.apply(create_move(fixture, &format!("h{it}"))));
         assert_eq!(moves.filter(Result::is_ok).count(), expected_count);
     }
@@ -361,7 +369,11 @@ fn resume_without_a_host_unpins_a_restore_unless_it_may_be_a_late_duplicate() {
     let eviction_count = fixture.get_session().eviction_count();
     let create_resume = |eviction_count| {
         let fence = ResumeFence { eviction_count, request_id: None };
-        Command::FencedResume(get_session_id(), ResumeOptions::default(), fence)
+        Command::Session(SessionCommand::Resume(
+            get_session_id(),
+            ResumeOptions::default(),
+            Some(fence),
+        ))
     };
     let outcome = fixture.assert_no_effect(create_resume(Attempt::default()));
     assert_eq!(outcome, Err(Refusal::LaterEviction(eviction_count)));
@@ -377,8 +389,8 @@ fn vms_of_a_lost_host_take_capacity_until_its_next_agent_reports_them_absent() {
     fixture.degrade_lease("a", LeaseState::Lost);
     fixture.register_host("a");
     let absence = fixture.create_report("a", VmEvent::Absent);
-    fixture.commit(Command::CreateSession(create_request("t")));
-    let create = Command::CreateSession(create_request("u"));
+    fixture.commit(SessionCommand::Create(create_request("t"), None));
+    let create = Command::Session(SessionCommand::Create(create_request("u"), None));
     assert_eq!(fixture.assert_no_effect(create.clone()), Err(Refusal::NoCapacity));
     fixture.commit(absence);
     fixture.commit(create);
@@ -426,7 +438,7 @@ impl Fleet {
             let origin =
                 SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform: None };
             let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) };
-            fixture.commit(Command::AddTemplate(Template {
+            fixture.commit(CatalogCommand::AddTemplate(Template {
                 name,
                 size: VmSize::DEFAULT,
                 snapshot,
@@ -438,9 +450,11 @@ impl Fleet {
     fn add_hosts(&mut self, prefix: &str, host_count: usize) {
         for number in 0..host_count {
             let command = self.fixture.create_registration(&format!("{prefix}{number}"));
-            let Command::RegisterHost(registration) = command else { unreachable!() };
+            let Command::Host(HostCommand::Register(registration)) = command else {
+                unreachable!()
+            };
             let capacity = Capacity { max_vms: 64, memory_bytes: 1 << 50, disk_bytes: 1 << 50 };
-            self.fixture.commit(Command::RegisterHost(Registration { capacity, ..registration }));
+            self.fixture.commit(HostCommand::Register(Registration { capacity, ..registration }));
         }
     }
 
@@ -449,7 +463,8 @@ impl Fleet {
         self.session_count += 1;
         let id = format!("s{}", self.session_count);
         let template = Some(parse_name(&format!("t{}", self.session_count % self.template_count)));
-        self.fixture.commit(Command::CreateSession(NewSession { template, ..create_request(&id) }));
+        self.fixture
+            .commit(SessionCommand::Create(NewSession { template, ..create_request(&id) }, None));
         let host = get_host_name(&self.fixture, &id);
         if is_restored {
             self.fixture.report(&host, VmEvent::Restored);

@@ -44,25 +44,25 @@ impl Fixture {
     /// Returns a cluster in which session `s` of the template `base` is saved and active on host `a`.
     fn with_template_session() -> Self {
         let mut fixture = Self::new();
-        fixture.commit(Command::AddTemplate(create_template(None)));
+        fixture.commit(CatalogCommand::AddTemplate(create_template(None)));
         let metadata = [("owner".to_owned(), "first".to_owned())].into();
         let template = Some(parse_name("base"));
-        fixture.commit(Command::CreateSession(NewSession {
-            template,
-            metadata,
-            ..create_request("s")
-        }));
+        fixture.commit(SessionCommand::Create(
+            NewSession { template, metadata, ..create_request("s") },
+            None,
+        ));
         fixture.report("a", VmEvent::Restored);
         fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
         fixture
     }
 
     fn register_linux_host(&mut self, host: &str) {
-        let Command::RegisterHost(registration) = self.create_registration(host) else {
+        let Command::Host(HostCommand::Register(registration)) = self.create_registration(host)
+        else {
             panic!("the command is not a registration")
         };
         let platform = Some(parse_name("qemu_anycpu"));
-        self.commit(Command::RegisterHost(Registration { platform, ..registration }));
+        self.commit(HostCommand::Register(Registration { platform, ..registration }));
         self.report_inventory(
             host,
             VmInventory { sequence: 1, is_reported: true, ..VmInventory::default() },
@@ -72,7 +72,7 @@ impl Fixture {
     fn begin_recovery(&mut self, unix_micros: u64) {
         self.state.mark_restored();
         let lease_duration = Duration::from_secs(1);
-        self.commit(Command::Recover(RecoveryStep::Begin { unix_micros, lease_duration }));
+        self.commit(RecoveryCommand::Recover(RecoveryStep::Begin { unix_micros, lease_duration }));
     }
 
     /// Recovers with a store whose newest snapshot of session `s` is by VM `snapshot_vm`.
@@ -88,16 +88,23 @@ impl Fixture {
         self.register_host("a");
         self.register_host("b");
         let sessions = Vec::from_iter(result.map(|result| (get_session_id(), result)));
-        self.commit(Command::Recover(RecoveryStep::RecordSearch { unix_millis: 0, sessions }));
-        self.commit(Command::Recover(RecoveryStep::StartAdoption));
-        self.commit(Command::Recover(RecoveryStep::Finish));
+        self.commit(RecoveryCommand::Recover(RecoveryStep::RecordSearch {
+            unix_millis: 0,
+            sessions,
+        }));
+        self.commit(RecoveryCommand::Recover(RecoveryStep::StartAdoption));
+        self.commit(RecoveryCommand::Recover(RecoveryStep::Finish));
     }
 
     /// Records that session `s` has no tombstone, if that must be looked up.
     fn look_up_session(&mut self) {
         let session = get_session_id();
         if let Some(removal_index) = self.state.get_required_lookup(&session) {
-            self.commit(Command::RecordLookup { session, removal_index, has_tombstone: false });
+            self.commit(SessionCommand::RecordLookup {
+                session,
+                removal_index,
+                has_tombstone: false,
+            });
         }
     }
 
@@ -125,15 +132,22 @@ fn restored_state_refuses_commands_until_their_phase() {
     let mut fixture = Fixture::with_saved_session();
     fixture.state.mark_restored();
     let registration = fixture.create_registration("c");
-    for command in [registration, Command::Recover(RecoveryStep::Finish), create_rollback(1)] {
+    for command in [
+        registration,
+        Command::Recovery(RecoveryCommand::Recover(RecoveryStep::Finish)),
+        create_rollback(1),
+    ] {
         assert!(fixture.assert_no_effect(command).is_err());
     }
     fixture.begin_recovery(UNIX_MICROS);
     let lease_duration = Timeouts::default().lease_duration;
     assert_eq!(fixture.state.recovery_phase(), Some(RecoveryPhase::Reconciling { lease_duration }));
     fixture.register_host("c");
-    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
-    for command in [create_rollback(UNIX_MICROS), Command::CreateSession(create_request("t"))] {
+    fixture.commit(RecoveryCommand::Recover(RecoveryStep::StartAdoption));
+    for command in [
+        create_rollback(UNIX_MICROS),
+        Command::Session(SessionCommand::Create(create_request("t"), None)),
+    ] {
         assert_eq!(fixture.assert_no_effect(command), Err(Refusal::Recovering));
     }
 }
@@ -265,7 +279,7 @@ fn id_that_is_created_again_keeps_the_earlier_vm_and_objects_until_its_delete() 
     let mut fixture = Fixture::new();
     fixture.recover(None);
     fixture.look_up_session();
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.report("a", VmEvent::Restored);
     fixture.assert_state(SessionState::Active, UNIX_MICROS + 1);
     let is_collectable = |fixture: &Fixture| {
@@ -273,7 +287,7 @@ fn id_that_is_created_again_keeps_the_earlier_vm_and_objects_until_its_delete() 
     };
     assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), None);
     assert!(!is_collectable(&fixture));
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), Some(Intent::Retire));
     assert!(is_collectable(&fixture));
 }
@@ -283,7 +297,7 @@ fn vm_of_an_unknown_session_raises_an_alarm_that_a_restore_clears() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.report_unassigned("a", 4, WRITTEN), None);
     assert_eq!(fixture.state.epoch_alarm_count(), 1);
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     assert_eq!(fixture.get_session().state(), SessionState::Dead, "no VM id is issued again");
     fixture.recover(None);
     assert_eq!(fixture.state.epoch_alarm_count(), 0);
@@ -298,7 +312,7 @@ fn alarm_stops_a_resume_in_progress_and_a_delete_clears_it() {
     assert_eq!(fixture.report_unassigned("b", 9, WRITTEN), None);
     assert_eq!(fixture.get_intent("a", 2), Some(Intent::Retire));
     assert_eq!(fixture.resume(), Err(Refusal::EpochAlarm));
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     assert_eq!(fixture.report_unassigned("b", 9, WRITTEN), Some(Intent::Retire));
     assert_eq!(fixture.state.epoch_alarm_count(), 0);
 }
@@ -327,7 +341,11 @@ fn lost_log_stops_every_start_retirement_and_collection_until_a_restore() {
     fixture.degrade_lease("a", LeaseState::Suspect);
     assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), None);
     assert_eq!(fixture.get_intent("a", 2), Some(Intent::Restore));
-    for command in [approval, create_rollback(2), Command::CreateSession(create_request("t"))] {
+    for command in [
+        approval,
+        create_rollback(2),
+        Command::Session(SessionCommand::Create(create_request("t"), None)),
+    ] {
         assert_eq!(fixture.assert_no_effect(command), Err(Refusal::LogLost));
     }
 

@@ -9,7 +9,7 @@ fn create_fenced_resume(epoch: Option<u64>, eviction_count: u64, request_id: u64
     let options = ResumeOptions { epoch: epoch.map(Epoch), ..ResumeOptions::default() };
     let request_id = Some(CallId(request_id));
     let fence = ResumeFence { eviction_count: Attempt(eviction_count), request_id };
-    Command::FencedResume(get_session_id(), options, fence)
+    Command::Session(SessionCommand::Resume(get_session_id(), options, Some(fence)))
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn consent_stays_valid_while_the_same_loss_lasts() {
 #[test]
 fn loss_keeps_the_epoch_under_version_3() {
     let mut fixture = Fixture::with_rules(RulesVersion::Version3);
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.report("a", VmEvent::Restored);
     fixture.degrade_lease("a", LeaseState::Expired);
     fixture.assert_state(Unreachable, 1);
@@ -57,7 +57,7 @@ fn repeated_rollback_joins_only_the_binding_that_it_produced() {
     fixture.report("b", VmEvent::Restored);
     fixture.assert_no_effect(rollback.clone()).unwrap();
 
-    fixture.commit(Command::Evict(get_session_id(), fixture.get_session().epoch()));
+    fixture.commit(SessionCommand::Evict(get_session_id(), fixture.get_session().epoch()));
     assert!(matches!(fixture.assert_no_effect(rollback.clone()), Err(Refusal::StaleEpoch { .. })));
     fixture.resume().unwrap();
     assert!(matches!(fixture.assert_no_effect(rollback), Err(Refusal::StaleEpoch { .. })));
@@ -68,7 +68,7 @@ fn resume_undoes_only_the_evictions_that_it_names() {
     let mut fixture = Fixture::with_active_session();
     let (resume, refusal) = (create_fenced_resume(None, 0, 7), Refusal::LaterEviction(Attempt(1)));
     fixture.commit(resume.clone());
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     assert_eq!(fixture.assert_no_effect(resume.clone()), Err(refusal.clone()));
     fixture.commit(fixture.create_completion("a"));
     assert_eq!(fixture.assert_no_effect(resume), Err(refusal));

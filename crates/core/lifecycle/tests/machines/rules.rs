@@ -6,7 +6,7 @@ use crate::fixture::*;
 
 fn create_labelled_session(fixture: &mut Fixture, id: &str) {
     let metadata = [("owner".to_owned(), format!("label of {id}"))].into();
-    fixture.commit(Command::CreateSession(NewSession { metadata, ..create_request(id) }));
+    fixture.commit(SessionCommand::Create(NewSession { metadata, ..create_request(id) }, None));
 }
 
 fn is_label_stored(fixture: &Fixture, id: &str) -> bool {
@@ -20,11 +20,11 @@ fn version_3_erases_the_metadata_of_earlier_and_later_deletes() {
     for id in ["earlier", "later", "kept"] {
         create_labelled_session(&mut fixture, id);
     }
-    fixture.commit(Command::Delete(parse_name("earlier"), None));
+    fixture.commit(SessionCommand::Delete(parse_name("earlier"), None));
     assert!(is_label_stored(&fixture, "earlier"));
     fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
     fixture.assert_no_effect(Command::UpgradeRules(RulesVersion::Version2)).unwrap();
-    fixture.commit(Command::Delete(parse_name("later"), None));
+    fixture.commit(SessionCommand::Delete(parse_name("later"), None));
     let labels = ["earlier", "later", "kept"].map(|id| is_label_stored(&fixture, id));
     assert_eq!(labels, [false, false, true]);
 }

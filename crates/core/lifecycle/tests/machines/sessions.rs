@@ -8,7 +8,7 @@ use crate::fixture::*;
 #[test]
 fn session_is_evicted_and_resumed_on_a_pinned_host() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.assert_state(Resuming, 1);
     fixture.report("a", VmEvent::Restored);
     fixture.assert_state(Active, 1);
@@ -23,7 +23,7 @@ fn session_is_evicted_and_resumed_on_a_pinned_host() {
     assert_eq!(fixture.get_assignment("a").intent, Intent::Retire);
 
     let options = ResumeOptions { host: Some(parse_name("b")), ..ResumeOptions::default() };
-    fixture.commit(Command::Resume(get_session_id(), options));
+    fixture.commit(SessionCommand::Resume(get_session_id(), options, None));
     fixture.assert_state(Resuming, 2);
     let assignment = fixture.get_assignment("b");
     assert_eq!(
@@ -36,16 +36,21 @@ fn session_is_evicted_and_resumed_on_a_pinned_host() {
 fn create_is_idempotent_and_rejects_other_parameters() {
     let mut fixture = Fixture::with_active_session();
     fixture.evict_completely("a");
-    assert!(!fixture.assert_no_effect(Command::CreateSession(create_request("s"))).unwrap().is_new);
+    assert!(
+        !fixture
+            .assert_no_effect(SessionCommand::Create(create_request("s"), None))
+            .unwrap()
+            .is_new
+    );
     let resized = NewSession { memory_bytes: Some(4096), ..create_request("s") };
     assert_eq!(
-        fixture.assert_no_effect(Command::CreateSession(resized)),
+        fixture.assert_no_effect(SessionCommand::Create(resized, None)),
         Err(Refusal::SessionExists(get_session_id()))
     );
     for memory_bytes in [0, 4097, u64::MAX] {
         let request = NewSession { memory_bytes: Some(memory_bytes), ..create_request("t") };
         assert!(matches!(
-            fixture.assert_no_effect(Command::CreateSession(request)),
+            fixture.assert_no_effect(SessionCommand::Create(request, None)),
             Err(Refusal::InvalidSize(_))
         ));
     }
@@ -54,7 +59,7 @@ fn create_is_idempotent_and_rejects_other_parameters() {
 #[test]
 fn failed_create_moves_to_another_host_and_leaves_only_its_epoch() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     let late_success = fixture.create_report("a", VmEvent::Restored);
     fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
     fixture.assert_state(Resuming, 2);
@@ -64,7 +69,7 @@ fn failed_create_moves_to_another_host_and_leaves_only_its_epoch() {
     fixture.report("b", create_restore_failure(RestoreFailureKind::Other));
     assert!(fixture.state.get_session(&get_session_id()).is_none());
     assert_eq!(fixture.state.list_sessions(None, None, None).count(), 0);
-    assert!(fixture.commit(Command::CreateSession(create_request("s"))).is_new);
+    assert!(fixture.commit(SessionCommand::Create(create_request("s"), None)).is_new);
     fixture.assert_state(Resuming, 4);
 }
 
@@ -97,12 +102,12 @@ fn completion_and_refusal_count_only_for_their_attempt() {
     fixture.assert_no_effect(completion).unwrap();
     fixture.assert_no_effect(refusal).unwrap();
 
-    fixture.commit(Command::Evict(get_session_id(), Epoch(1)));
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     assert_eq!(
         fixture.get_assignment("a").intent,
         Intent::Evict { attempt: Attempt(3), is_forced: true }
     );
-    fixture.assert_no_effect(Command::Evict(get_session_id(), Epoch(1))).unwrap();
+    fixture.assert_no_effect(SessionCommand::Evict(get_session_id(), Epoch(1))).unwrap();
     fixture
         .assert_no_effect(fixture.create_report("a", VmEvent::EvictionRefused(Attempt(3))))
         .unwrap();
@@ -127,15 +132,20 @@ fn every_action_with_an_old_epoch_is_rejected() {
     fixture.report("a", VmEvent::Restored);
     let (id, epoch) = (get_session_id(), Epoch(1));
     for command in [
-        Command::Evict(id.clone(), epoch),
-        Command::Checkpoint(id.clone(), epoch),
-        Command::Delete(id.clone(), Some(epoch)),
-        Command::Resume(
+        Command::Session(SessionCommand::Evict(id.clone(), epoch)),
+        Command::Session(SessionCommand::Checkpoint(id.clone(), epoch)),
+        Command::Session(SessionCommand::Delete(id.clone(), Some(epoch))),
+        Command::Session(SessionCommand::Resume(
             id.clone(),
             ResumeOptions { epoch: Some(epoch), ..ResumeOptions::default() },
-        ),
+            None,
+        )),
         create_rollback(1),
-        Command::ApproveCollection { session: id, epoch, saved: fixture.get_session().saved_id() },
+        Command::Session(SessionCommand::ApproveCollection {
+            session: id,
+            epoch,
+            saved: fixture.get_session().saved_id(),
+        }),
     ] {
         assert_eq!(
             fixture.assert_no_effect(command),
@@ -161,7 +171,7 @@ fn snapshot_is_recorded_only_on_top_of_the_saved_one() {
 fn checkpoint_is_covered_only_by_a_later_capture() {
     let mut fixture = Fixture::with_active_session();
     let earlier_capture = fixture.create_stored_event("a", SnapshotPurpose::Checkpoint);
-    let index = fixture.commit(Command::Checkpoint(get_session_id(), Epoch(1))).index;
+    let index = fixture.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1))).index;
     fixture.report("a", earlier_capture);
     assert!(fixture.get_session().saved().unwrap().covered_index < index);
     fixture.report("a", fixture.create_stored_event("a", SnapshotPurpose::Checkpoint));
@@ -207,14 +217,14 @@ fn corrupt_snapshot_kills_an_idle_session_and_keeps_its_objects() {
 #[test]
 fn delete_is_permanent_and_repeatable() {
     let mut fixture = Fixture::with_active_session();
-    let delete = Command::Delete(get_session_id(), Some(Epoch(1)));
+    let delete = Command::Session(SessionCommand::Delete(get_session_id(), Some(Epoch(1))));
     fixture.commit(delete.clone());
     fixture.assert_state(Dead, 2);
     assert!(fixture.get_session().has_answering_retired_vm());
     fixture.report("a", VmEvent::Destroyed { was_found: true });
     assert!(!fixture.get_session().has_answering_retired_vm());
     fixture.assert_no_effect(delete).unwrap();
-    let create = Command::CreateSession(create_request("s"));
+    let create = Command::Session(SessionCommand::Create(create_request("s"), None));
     assert_eq!(fixture.assert_no_effect(create), Err(Refusal::Dead(DeadReason::Deleted)));
 }
 
@@ -222,7 +232,7 @@ fn delete_is_permanent_and_repeatable() {
 fn listing_filters_and_continues_after_a_cursor() {
     let mut fixture = Fixture::with_active_session();
     for id in ["t", "u"] {
-        fixture.commit(Command::CreateSession(create_request(id)));
+        fixture.commit(SessionCommand::Create(create_request(id), None));
     }
     let list_ids = |state, host: Option<&str>, cursor: Option<&str>| {
         let (host, cursor) = (host.map(parse_name), cursor.map(parse_name));

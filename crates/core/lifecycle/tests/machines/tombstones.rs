@@ -9,9 +9,9 @@ use crate::fixture::*;
 
 /// Deletes the session, destroys its VM and removes its record. Returns the index of the removal.
 fn remove_session(fixture: &mut Fixture) -> LogIndex {
-    let removal = Command::RemoveRecords(vec![get_session_id()]);
+    let removal = Command::Session(SessionCommand::RemoveRecords(vec![get_session_id()]));
     fixture.assert_no_effect(removal.clone()).unwrap();
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     fixture.assert_no_effect(removal.clone()).unwrap();
     fixture.report("a", VmEvent::Destroyed { was_found: true });
     let index = fixture.commit(removal.clone()).index;
@@ -22,15 +22,19 @@ fn remove_session(fixture: &mut Fixture) -> LogIndex {
 }
 
 fn create_lookup(removal_index: LogIndex, has_tombstone: bool) -> Command {
-    Command::RecordLookup { session: get_session_id(), removal_index, has_tombstone }
+    Command::Session(SessionCommand::RecordLookup {
+        session: get_session_id(),
+        removal_index,
+        has_tombstone,
+    })
 }
 
 #[test]
 fn late_commands_do_not_revive_a_removed_session() {
     let mut fixture = Fixture::with_active_session();
     remove_session(&mut fixture);
-    let unchecked_creation = Command::CreateSession(create_request("s"));
-    let creation = Command::CreateUnusedSession(create_request("s"), LogIndex(1));
+    let unchecked_creation = Command::Session(SessionCommand::Create(create_request("s"), None));
+    let creation = Command::Session(SessionCommand::Create(create_request("s"), Some(LogIndex(1))));
     for command in [unchecked_creation, creation.clone(), create_lookup(LogIndex(1), false)] {
         assert_eq!(fixture.assert_no_effect(command), Err(Refusal::StaleObservation));
     }
@@ -44,7 +48,7 @@ fn new_session_starts_above_every_removed_epoch_after_a_restart() {
     let index = remove_session(&mut fixture);
     fixture.state = postcard::from_bytes_exact(&postcard::to_vec(&fixture.state).unwrap()).unwrap();
     assert_eq!(fixture.state.get_required_lookup(&get_session_id()), Some(index));
-    fixture.commit(Command::CreateUnusedSession(create_request("s"), index));
+    fixture.commit(SessionCommand::Create(create_request("s"), Some(index)));
     fixture.assert_state(SessionState::Resuming, 3);
 }
 
@@ -81,7 +85,7 @@ fn vm_of_a_removed_failed_create_raises_no_alarm_and_its_epoch_is_not_reissued()
         fixture.commit(create_lookup(index, false));
         fixture.commit(report);
         assert_eq!(fixture.state.epoch_alarm_count(), 0);
-        fixture.commit(Command::CreateSession(create_request("s")));
+        fixture.commit(SessionCommand::Create(create_request("s"), None));
         fixture.assert_state(SessionState::Resuming, 3);
     }
 }
@@ -94,7 +98,11 @@ fn report_unassigned(fixture: &mut Fixture, session: &str, vm: u64, contents: Vm
     fixture.index = fixture.index.next();
     for session in fixture.state.apply(TERM, fixture.index, command.clone()).1.unknown_sessions {
         let removal_index = fixture.state.get_required_lookup(&session).unwrap();
-        fixture.commit(Command::RecordLookup { session, removal_index, has_tombstone: false });
+        fixture.commit(SessionCommand::RecordLookup {
+            session,
+            removal_index,
+            has_tombstone: false,
+        });
         fixture.commit(command.clone());
     }
 }
@@ -120,8 +128,8 @@ fn host_adds_a_limited_number_of_records_until_one_is_removed() {
         report_unassigned(&mut fixture, &format!("u{index}"), 9, contents.clone())
     });
     assert_eq!(fixture.state.get_record(&parse_name("u64")), None);
-    fixture.commit(Command::Delete(parse_name("u0"), None));
-    fixture.commit(Command::RemoveRecords(vec![parse_name("u0")]));
+    fixture.commit(SessionCommand::Delete(parse_name("u0"), None));
+    fixture.commit(SessionCommand::RemoveRecords(vec![parse_name("u0")]));
     report_unassigned(&mut fixture, "u64", 9, contents);
     assert!(fixture.state.get_record(&parse_name("u64")).is_some());
 }
@@ -130,7 +138,7 @@ fn host_adds_a_limited_number_of_records_until_one_is_removed() {
 fn host_adds_a_limited_number_of_retired_vms() {
     let mut fixture = Fixture::with_active_session();
     for _ in 0..200 {
-        fixture.commit(Command::Evict(get_session_id(), fixture.get_session().epoch()));
+        fixture.commit(SessionCommand::Evict(get_session_id(), fixture.get_session().epoch()));
         fixture.resume().unwrap();
     }
     (2..200).for_each(|vm| report_unassigned(&mut fixture, "s", vm, VmContents::Disposable));
@@ -142,14 +150,16 @@ fn repeated_delete_may_name_its_epoch_after_the_removed_record_returns() {
     let mut fixture = Fixture::with_active_session();
     let index = remove_session(&mut fixture);
     fixture.commit(create_lookup(index, true));
-    let create_delete = |epoch| Command::Delete(get_session_id(), Some(Epoch(epoch)));
+    let create_delete =
+        |epoch| Command::Session(SessionCommand::Delete(get_session_id(), Some(Epoch(epoch))));
     fixture.assert_no_effect(create_delete(1)).unwrap();
     fixture.assert_no_effect(create_delete(3)).unwrap_err();
 }
 
 /// Returns whether host `a` takes a VM, while host `b` is lost.
 fn is_creation_accepted(fixture: &Fixture) -> bool {
-    let creation = Command::CreateUnusedSession(create_request("new"), fixture.index);
+    let creation =
+        Command::Session(SessionCommand::Create(create_request("new"), Some(fixture.index)));
     let outcome = fixture.state.clone().apply(TERM, fixture.index.next(), creation).0;
     assert!(matches!(outcome, Ok(_) | Err(Refusal::NoCapacity)), "{outcome:?}");
     outcome.is_ok()
@@ -161,8 +171,8 @@ fn vms_of_removed_records_take_the_capacity_of_a_returning_host() {
     for host in ["a", "b"] {
         fixture.degrade_lease(host, LeaseState::Lost);
     }
-    fixture.commit(Command::Delete(get_session_id(), None));
-    fixture.commit(Command::RemoveRecords(vec![get_session_id()]));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::RemoveRecords(vec![get_session_id()]));
     for _ in 0..2 {
         fixture.commit(fixture.create_registration("a"));
         assert!(!is_creation_accepted(&fixture), "the agent has sent no inventory");

@@ -19,6 +19,8 @@ pub(crate) struct Agent {
     pub(crate) cluster: Fixture,
     pub(crate) machine: VmMachine,
     pub(crate) view: HostView,
+    /// The background actions so far.
+    pub(crate) background_actions: Vec<Action>,
 }
 
 impl Agent {
@@ -36,14 +38,19 @@ impl Agent {
             checkpoints: CheckpointPolicy::DISABLED,
         };
         let key = VmKey { cluster: parse_name("c"), session: get_session_id(), vm: VmId(1) };
-        let mut agent = Self { cluster, machine: VmMachine::new(key, was_listed, now), view };
+        let mut agent = Self {
+            cluster,
+            machine: VmMachine::new(key, was_listed, now),
+            view,
+            background_actions: Vec::new(),
+        };
         agent.receive_assignment();
         agent
     }
 
     pub(crate) fn with_running_vm() -> Self {
         let mut cluster = Fixture::new();
-        cluster.commit(Command::CreateSession(create_request("s")));
+        cluster.commit(SessionCommand::Create(create_request("s"), None));
         let mut agent = Self::start(cluster, false);
         assert!(matches!(agent.next_action(), Action::Restore(_)));
         agent.observe(Observation::Restored);
@@ -58,7 +65,7 @@ impl Agent {
 
     fn with_upload_in_flight() -> Self {
         let mut agent = Self::with_running_vm();
-        agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
         agent.perform(Action::Freeze, Observation::Frozen);
         assert!(matches!(agent.next_action(), Action::Upload(_)));
         agent
@@ -68,7 +75,7 @@ impl Agent {
         self.machine.assign(self.cluster.get_assignment("a"), self.view.now);
     }
 
-    pub(crate) fn commit(&mut self, command: Command) {
+    pub(crate) fn commit(&mut self, command: impl Into<Command>) {
         self.cluster.commit(command);
         self.receive_assignment();
     }
@@ -88,7 +95,16 @@ impl Agent {
     }
 
     pub(crate) fn next_action(&mut self) -> Action {
-        self.machine.next_action(&self.view)
+        self.background_actions.extend(self.machine.next_actions(&self.view));
+        self.background_actions.pop().expect("the last action is an operation")
+    }
+
+    fn get_running_read_back(&mut self) -> Option<ReadBackPlan> {
+        self.background_actions.extend(self.machine.take_background_actions(self.view.now));
+        self.background_actions.iter().rev().find_map(|action| match action {
+            Action::SetReadBack(work) => Some(work.plan.clone()),
+            _ => None,
+        })?
     }
 
     pub(crate) fn observe(&mut self, observation: Observation) {
@@ -123,7 +139,7 @@ fn vm_is_destroyed_only_after_its_final_snapshot_is_recorded() {
 #[test]
 fn delete_stops_the_upload_before_the_destroy() {
     let mut agent = Agent::with_upload_in_flight();
-    agent.commit(Command::Delete(get_session_id(), None));
+    agent.commit(SessionCommand::Delete(get_session_id(), None));
     agent.perform(Action::StopWork, Observation::WorkStopped);
     assert!(matches!(agent.next_action(), Action::Destroy(_)));
 }
@@ -131,14 +147,14 @@ fn delete_stops_the_upload_before_the_destroy() {
 #[test]
 fn return_runs_the_vm_at_once_and_records_its_upload_as_a_checkpoint() {
     let mut agent = Agent::with_upload_in_flight();
-    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
     assert!(matches!(agent.admit_request(1), Err(AdmissionError::StaleEpoch { .. })));
     let ticket = agent.admit_request(2).unwrap();
     agent.machine.finish_request(&ticket, agent.view.now);
 
     // The capture lacks that request's writes, so it must not complete a later eviction.
-    agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(2)));
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.observe(Observation::Uploaded(MANIFEST));
     agent.send_report();
@@ -168,7 +184,7 @@ fn session_idle_timeout_replaces_the_clusters_and_voids_an_earlier_idle_report()
     let mut agent = Agent::with_running_vm();
     agent.advance_time(IDLE_TIMEOUT);
     let late_report = agent.get_report().unwrap();
-    agent.commit(Command::SetIdleTimeout(get_session_id(), Some(IDLE_TIMEOUT * 2)));
+    agent.commit(LegacyCommand::SetIdleTimeout(get_session_id(), Some(IDLE_TIMEOUT * 2)));
     agent.commit(agent.cluster.wrap_report("a", late_report));
     agent.cluster.assert_state(SessionState::Active, 1);
 
@@ -179,7 +195,8 @@ fn session_idle_timeout_replaces_the_clusters_and_voids_an_earlier_idle_report()
     agent.cluster.assert_state(SessionState::Evicting, 1);
 
     for timeout in [Duration::ZERO, Duration::MAX] {
-        let command = Command::SetIdleTimeout(get_session_id(), Some(timeout));
+        let command =
+            Command::Legacy(LegacyCommand::SetIdleTimeout(get_session_id(), Some(timeout)));
         assert!(matches!(agent.cluster.assert_no_effect(command), Err(Refusal::OutOfRange(_))));
     }
 }
@@ -188,7 +205,7 @@ fn session_idle_timeout_replaces_the_clusters_and_voids_an_earlier_idle_report()
 fn forced_eviction_gives_open_requests_a_grace_period() {
     let mut agent = Agent::with_running_vm();
     let ticket = agent.admit_request(1).unwrap();
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     assert_eq!(agent.next_action(), Action::Wait(Some(agent.view.now + GRACE_PERIOD)));
     assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
     assert!(agent.machine.may_respond(&ticket, &agent.view));
@@ -201,8 +218,8 @@ fn forced_eviction_gives_open_requests_a_grace_period() {
 fn return_during_the_grace_period_ends_the_old_epochs_requests_first() {
     let mut agent = Agent::with_running_vm();
     let ticket = agent.admit_request(1).unwrap();
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
-    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     assert!(!agent.machine.may_respond(&ticket, &agent.view));
     assert_eq!(agent.admit_request(2), Err(AdmissionError::NotServing));
     assert_eq!(agent.get_report(), None);
@@ -219,7 +236,7 @@ fn expired_lease_blocks_responses_and_a_new_grant_does_not_start_a_held_vm() {
     assert!(!agent.machine.may_respond(&ticket, &agent.view));
 
     agent.cluster.degrade_lease("a", LeaseState::Expired);
-    agent.commit(Command::RenewLease(agent.cluster.get_lease_id("a")));
+    agent.commit(HostCommand::RenewLease(agent.cluster.get_lease_id("a")));
     agent.view.lease.extend(agent.view.now, agent.view.now, LEASE_DURATION);
     assert!(matches!(agent.admit_request(1), Err(AdmissionError::StaleEpoch { .. })));
     assert_eq!(agent.admit_request(2), Err(AdmissionError::NotServing));
@@ -264,7 +281,7 @@ fn reboot_of_the_machine_is_reported_as_an_exit_only_after_the_lease() {
     agent.cluster.assert_state(SessionState::Active, 1);
     for state in [LeaseState::Suspect, LeaseState::Expired] {
         assert_eq!(agent.get_report(), None);
-        agent.commit(Command::DegradeLease { lease: lease.clone(), term: TERM, state });
+        agent.commit(HostCommand::DegradeLease { lease: lease.clone(), term: TERM, state });
     }
     agent.send_report();
     assert_eq!(agent.cluster.get_session().dead_reason(), Some(DeadReason::VmExited));
@@ -274,7 +291,7 @@ fn reboot_of_the_machine_is_reported_as_an_exit_only_after_the_lease() {
 fn removing_the_files_of_a_listed_vm_is_no_evidence_that_it_has_stopped() {
     for is_exit_verified in [false, true] {
         let mut cluster = Fixture::with_active_session();
-        cluster.commit(Command::Delete(get_session_id(), None));
+        cluster.commit(SessionCommand::Delete(get_session_id(), None));
         cluster.register_host("a");
         let mut agent = Agent::start(cluster, true);
         assert!(matches!(agent.next_action(), Action::Destroy(_)));
@@ -322,7 +339,7 @@ fn a_returning_host_reports_a_vm_that_it_cannot_freeze() {
     assert_eq!(agent.next_action(), Action::Freeze);
     agent.cluster.degrade_lease("a", LeaseState::Lost);
     assert_eq!(agent.cluster.get_session().dead_reason(), Some(DeadReason::HostLost));
-    agent.commit(Command::RenewLease(agent.cluster.get_lease_id("a")));
+    agent.commit(HostCommand::RenewLease(agent.cluster.get_lease_id("a")));
     agent.view.lease.extend(agent.view.now, agent.view.now, LEASE_DURATION);
     agent.send_report();
     assert_eq!(agent.cluster.get_session().state(), SessionState::Active);

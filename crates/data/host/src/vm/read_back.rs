@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Observation, ReadBackPlan, SnapshotRef, UploadPriority};
+use sandplane_lifecycle::{Observation, ReadBackPlan, ReadBackWork, SnapshotRef};
 use sandplane_runtime::Task;
 use sandplane_snapshot::ReadBackProgress;
 use sandplane_testpoint::record_coverage;
@@ -25,19 +25,13 @@ pub(crate) struct ReadBackRunner {
 }
 
 impl ReadBackRunner {
-    /// Starts the machine's read-back unless it is running, and stops any other.
-    pub(crate) fn follow_machine(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>) {
-        let machine = slot.machine.lock();
-        let generation = machine.get_read_back_generation();
-        let started = self.running.as_ref().filter(|_| self.generation == generation);
-        let plan = machine.select_read_back_plan(started.map(|(plan, _)| plan));
-        let priority = machine.get_upload_priority();
-        let newest = machine.get_newest_snapshot();
-        drop(machine);
+    /// Starts the read-back of `work` unless it is running, and stops any other.
+    pub(crate) fn set_work(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>, work: ReadBackWork) {
+        let ReadBackWork { generation, plan, successor, is_urgent } = work;
         if self.generation != generation {
             *self = Self { generation, ..Self::default() };
         }
-        if priority == UploadPriority::Urgent {
+        if is_urgent {
             self.progress.promote();
         }
         if self.running.as_ref().map(|(running_plan, _)| running_plan) != plan.as_ref() {
@@ -49,8 +43,6 @@ impl ReadBackRunner {
                 (plan, host.runtime.spawn(task))
             });
         }
-        let successor =
-            newest.filter(|it| self.running.as_ref().is_some_and(|(plan, _)| plan.snapshot != *it));
         if self.successor.as_ref().map(|(snapshot, _)| snapshot) != successor.as_ref() {
             self.successor = successor.map(|snapshot| {
                 let (engine, progress) = (host.engine.clone(), self.progress.clone());

@@ -10,6 +10,7 @@ use sandplane_lifecycle::{
     Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
 };
 use sandplane_snapshot::{RestoreError, write_vm_lineage};
+use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Vm, VmError};
 
 use crate::RestoreMode;
@@ -55,6 +56,11 @@ async fn create_restored_vm(
         && !host.engine.read_cluster_marker().await?
     {
         return Err(RestoreError::MarkerMissing);
+    }
+    if let Some(saved) = assignment.saved.as_ref().filter(|_| assignment.is_verification_required)
+        && !is_bug_planted("r22_rollback_skips_verification")
+    {
+        host.engine.verify_with_cached_template(saved).await?;
     }
     match (assignment.parent(), host.config.restore_mode) {
         (Some(snapshot), RestoreMode::Lazy) => {

@@ -4,14 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{self, BoxFuture, Fuse, FusedFuture};
+use futures::future::{self, BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, ExitReason, Incarnation, Instant, Observation, RecordHint, SnapshotId,
-    SnapshotPurpose, VmContents,
+    Action, DirtySizes, ExitReason, Instant, Observation, RecordHint, SnapshotId, VmContents,
+    VmMachine,
 };
-use sandplane_runtime::Backoff;
+use sandplane_runtime::{Backoff, Task};
 use sandplane_snapshot::{VmStart, read_vm_origin};
 use sandplane_vm::{Vm, VmError, VmLookup};
 
@@ -44,8 +44,8 @@ struct VmTask {
     backoff: Option<Backoff>,
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
     restored_base: Option<Option<SnapshotId>>,
-    /// The purpose and the incarnation with which the stored snapshot was last kept for the next agent.
-    kept_purpose: Option<(SnapshotPurpose, Incarnation)>,
+    read_backs: ReadBackRunner,
+    hint_task: Option<Task<()>>,
 }
 
 /// Drives a VM until it is destroyed.
@@ -58,61 +58,53 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         events: None,
         backoff: None,
         restored_base: None,
-        kept_purpose: None,
+        read_backs: ReadBackRunner::default(),
+        hint_task: None,
     };
-    let mut read_backs = ReadBackRunner::default();
     let mut storage_task = None;
-    let mut hint_task = None;
     while !task.slot.machine.lock().is_destroyed() {
         storage_task = storage_task.or_else(|| {
             let (host, slot, vm) =
                 (task.host.clone(), task.slot.clone(), task.slot.vm.lock().clone()?);
             Some(task.host.runtime.spawn(serve_storage_needs(host, slot, vm)))
         });
-        let action = task.host.with_machine(&task.slot, |machine, view| machine.next_action(view));
+        let actions = task.host.with_machine(&task.slot, VmMachine::next_actions);
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
-        task.update_upload_state();
-        task.update_stored_snapshot(false);
-        task.start_upload_check();
-        read_backs.follow_machine(&task.host, &task.slot);
-        let hint = task.slot.machine.lock().get_unstored_rollback_hint().cloned();
-        if hint.as_ref() != hint_task.as_ref().map(|(hint, _)| hint) {
-            hint_task = hint.map(|hint| {
-                let write = store_rollback_hint(task.host.clone(), task.slot.clone(), hint.clone());
-                (hint, task.host.runtime.spawn(write))
-            });
+        for action in actions {
+            task.perform_action(action).await;
         }
-        task.perform(action).await;
     }
     task.host.changed_vms.insert(&task.slot.key);
 }
 
 impl VmTask {
-    /// Passes the machine's priority to the upload, and its pause to the metrics.
-    fn update_upload_state(&self) {
-        let mut machine = self.slot.machine.lock();
-        let (priority, pause_start) = (machine.get_upload_priority(), machine.take_pause_start());
-        drop(machine);
-        self.host.engine.set_upload_priority(&self.slot.upload_handle, priority);
-        if let Some(start) = pause_start {
-            self.host.eviction_pauses.observe((self.host.runtime.now() - start).as_secs_f64());
+    /// Performs one of [`VmMachine::take_background_actions`].
+    fn perform_background_action(&mut self, action: Action) {
+        let (host, slot) = (&self.host, &self.slot);
+        match action {
+            Action::SetUploadPriority(priority) => {
+                host.engine.set_upload_priority(&slot.upload_handle, priority);
+            }
+            Action::RecordPause(duration) => host.eviction_pauses.observe(duration.as_secs_f64()),
+            Action::PersistUpload(snapshot) => keep_stored_snapshot(host, slot, snapshot),
+            Action::CheckUpload(snapshot) => {
+                self.transfer = check_earlier_upload(host.clone(), snapshot).boxed().fuse();
+            }
+            Action::SetReadBack(work) => self.read_backs.set_work(host, slot, *work),
+            Action::StoreRollbackHint(hint) => {
+                let write = hint.map(|hint| store_rollback_hint(host.clone(), slot.clone(), hint));
+                self.hint_task = write.map(|write| host.runtime.spawn(write));
+            }
+            operation => unreachable!("{operation:?} is not a background action"),
         }
     }
 
-    /// Looks for an uploaded snapshot in the store, if the machine waits for that.
-    fn start_upload_check(&mut self) {
-        let snapshot = self.slot.machine.lock().get_unconfirmed_snapshot();
-        if let Some(snapshot) = snapshot.filter(|_| self.transfer.is_terminated()) {
-            self.transfer = check_earlier_upload(self.host.clone(), snapshot).boxed().fuse();
-        }
-    }
-
-    async fn perform(&mut self, action: Action) {
+    async fn perform_action(&mut self, action: Action) {
         let (host, slot) = (self.host.clone(), self.slot.clone());
         let observation = match action {
             Action::Wait(deadline) => self.wait_for_input(deadline).await,
-            Action::Find => self.control("find", find_vm(&host, &slot)).await,
+            Action::Find => self.run_driver_operation("find", find_vm(&host, &slot)).await,
             Action::Restore(assignment) => {
                 self.restored_base = Some(assignment.saved_id());
                 slot.access_sampler.reset_log(match assignment.saved {
@@ -123,12 +115,13 @@ impl VmTask {
                 None
             }
             Action::Run(period) => {
-                let result = self.control("run", get_vm(&slot).run(period)).await;
+                let result = self.run_driver_operation("run", get_vm(&slot).run(period)).await;
                 result.map(|()| Observation::Running(period))
             }
-            Action::Freeze => {
-                self.control("freeze", get_vm(&slot).freeze()).await.map(|()| Observation::Frozen)
-            }
+            Action::Freeze => self
+                .run_driver_operation("freeze", get_vm(&slot).freeze())
+                .await
+                .map(|()| Observation::Frozen),
             Action::MeasureDirtySizes { saved } => {
                 let measurement = measure_dirty_sizes(get_vm(&slot), saved, self.restored_base);
                 // A VM that does not answer must not delay the reaction to a new input.
@@ -138,7 +131,7 @@ impl VmTask {
                         () = slot.task_signal.notified().fuse() => Ok(None),
                     }
                 };
-                let result = self.control("count dirty pages", first).await;
+                let result = self.run_driver_operation("count dirty pages", first).await;
                 result.unwrap_or(Some(DirtySizes::default())).map(Observation::DirtySizes)
             }
             Action::Upload(plan) => {
@@ -151,9 +144,10 @@ impl VmTask {
                 Some(Observation::WorkStopped)
             }
             Action::Destroy(permit) => self
-                .control("destroy", destroy_vm(&host, &slot, &permit))
+                .run_driver_operation("destroy", destroy_vm(&host, &slot, &permit))
                 .await
                 .map(|is_exit_verified| Observation::Destroyed { is_exit_verified }),
+            action => return self.perform_background_action(action),
         };
         match observation {
             Some(exit @ (Observation::Exited | Observation::MachineRebooted)) => {
@@ -184,7 +178,7 @@ impl VmTask {
 
     /// Runs a driver operation. After a failure it observes any exit, and waits before the
     /// machine asks for the operation again.
-    async fn control<T>(
+    async fn run_driver_operation<T>(
         &mut self,
         name: &str,
         operation: impl Future<Output = Result<T, VmError>>,
@@ -198,6 +192,8 @@ impl VmTask {
                 observation = &mut self.transfer => {
                     self.observe(observation);
                     self.host.changed_vms.insert(&self.slot.key);
+                    let actions = self.slot.machine.lock().take_background_actions(runtime.now());
+                    actions.into_iter().for_each(|action| self.perform_background_action(action));
                 }
             }
         };
@@ -229,26 +225,7 @@ impl VmTask {
     }
 
     fn observe(&mut self, observation: Observation) {
-        let is_stored = matches!(observation, Observation::Uploaded(_));
-        // The report of a reboot can follow the end of an upload that has captured the new boot.
-        let is_new_reboot = matches!(observation, Observation::Rebooted(count)
-            if count > self.slot.machine.lock().get_reboot_count());
         self.slot.observe(observation, self.host.runtime.now());
-        if is_stored || is_new_reboot {
-            self.update_stored_snapshot(true);
-        }
-    }
-
-    /// Keeps the stored snapshot for the next agent if its record `is_new`, or it is final for a new
-    /// reason.
-    fn update_stored_snapshot(&mut self, is_new: bool) {
-        let Some(snapshot) = self.slot.machine.lock().get_kept_snapshot() else { return };
-        let is_final = snapshot.stored.purpose != SnapshotPurpose::Checkpoint;
-        let purpose = Some((snapshot.stored.purpose, snapshot.incarnation));
-        if is_new || (is_final && purpose != self.kept_purpose) {
-            self.kept_purpose = purpose;
-            keep_stored_snapshot(&self.host, &self.slot, snapshot);
-        }
     }
 }
 

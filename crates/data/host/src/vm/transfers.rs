@@ -63,7 +63,8 @@ async fn capture_and_upload(
         host.observe(slot, Observation::CaptureFailed);
     }
     let capture = capture.map_err(UploadError::Capture)?;
-    let (capture, rewrite) = supply.complete_capture(&host.engine, capture);
+    let unrepairable_pages = slot.unrepairable_pages.lock().clone();
+    let (capture, rewrite) = supply.complete_capture(&host.engine, capture, &unrepairable_pages);
     let is_incremental = capture.info().is_incremental;
     if is_rewrite && is_incremental {
         tracing::error!(vm = %slot.key, snapshot = %id, "the snapshot inherits pages that this host cannot read");

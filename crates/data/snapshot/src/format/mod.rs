@@ -52,11 +52,12 @@ pub(crate) fn hash_bytes(data: &[u8]) -> Hash {
 
 /// Returns the record of a template's registration, followed by its hash.
 pub(crate) fn encode_template_record(template: &Template) -> Vec<u8> {
-    encode_hashed_record(TEMPLATE_MAGIC, template)
+    encode_hashed_record(TEMPLATE_MAGIC, &(&template.name, template.size, &template.snapshot))
 }
 
 pub(crate) fn decode_template_record(data: &[u8]) -> Result<Template, FormatError> {
-    decode_hashed_record(TEMPLATE_MAGIC, data)
+    let (name, size, snapshot) = decode_hashed_record(TEMPLATE_MAGIC, data)?;
+    Ok(Template { name, size, snapshot })
 }
 
 /// Returns the record of `value`, followed by its hash.

@@ -33,6 +33,10 @@ const SMALL_READS_PER_GROWTH: u32 = 16;
 pub(super) const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// After a 503, the request interval halves in this time, and then falls with its fourth power.
 const INTERVAL_DECAY_TIME: Duration = Duration::from_secs(15);
+/// The request interval also halves after this many consecutive reads without a 503, if they span
+/// [`MIN_RECOVERY_ROUND_TIME`].
+const RECOVERY_ROUND_READS: u32 = 8;
+const MIN_RECOVERY_ROUND_TIME: Duration = Duration::from_secs(2);
 
 /// The timing of one successful GET.
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +72,20 @@ pub(super) struct CongestionWindow {
     /// Reads that started before this time do not show the effect of the latest decrease.
     decreased_at: Instant,
     last_active_at: Instant,
-    /// The time of the latest 503 that was counted, and the request interval that it set.
-    throttling: Option<(Instant, Duration)>,
+    throttling: Option<Throttling>,
+}
+
+/// The limit that 503s have put on the request rate.
+#[derive(Clone, Copy)]
+struct Throttling {
+    /// The time of the latest 503 that was counted.
+    throttled_at: Instant,
+    /// The request interval, before its decay since `throttled_at`.
+    interval: Duration,
+    /// When `interval` last changed.
+    round_start: Instant,
+    /// Number of successful reads that started after `round_start`.
+    round_read_count: u32,
 }
 
 #[derive(Default)]
@@ -188,7 +204,9 @@ impl CongestionWindow {
 
     /// Returns the least time between the starts of two bulk reads.
     pub(super) fn get_request_interval(&self, now: Instant) -> Duration {
-        let Some((throttled_at, interval)) = self.throttling else { return Duration::ZERO };
+        let Some(Throttling { throttled_at, interval, .. }) = self.throttling else {
+            return Duration::ZERO;
+        };
         let age = (now - throttled_at).div_duration_f64(INTERVAL_DECAY_TIME);
         interval.div_f64(1.0 + age * age * age * age)
     }
@@ -196,11 +214,28 @@ impl CongestionWindow {
     /// Records a 503 for a read of any class. It halves the request rate, unless the read started
     /// before the last such change.
     pub(super) fn record_throttling(&mut self, started_at: Instant, now: Instant) {
-        if self.throttling.is_none_or(|(throttled_at, _)| throttled_at <= started_at) {
+        if self.throttling.is_none_or(|throttling| throttling.throttled_at <= started_at) {
             record_coverage("bulk_request_rate_reduced");
             let unpaced_interval = (now - started_at).div_f64(self.size.max(1.0));
             let interval = 2 * self.get_request_interval(now).max(unpaced_interval);
-            self.throttling = Some((now, interval.min(MAX_REQUEST_INTERVAL)));
+            self.throttling = Some(Throttling {
+                throttled_at: now,
+                interval: interval.min(MAX_REQUEST_INTERVAL),
+                round_start: now,
+                round_read_count: 0,
+            });
+        }
+    }
+
+    /// Records a bulk read that got no 503.
+    pub(super) fn record_accepted_read(&mut self, sample: ReadSample) {
+        let Some(throttling) = &mut self.throttling else { return };
+        throttling.round_read_count += u32::from(throttling.round_start <= sample.started_at);
+        if throttling.round_read_count >= RECOVERY_ROUND_READS
+            && throttling.round_start + MIN_RECOVERY_ROUND_TIME <= sample.ended_at
+        {
+            throttling.interval /= 2;
+            (throttling.round_start, throttling.round_read_count) = (sample.ended_at, 0);
         }
     }
 }

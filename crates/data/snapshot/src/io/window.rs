@@ -177,6 +177,7 @@ impl BulkWindow {
     pub(crate) fn record_read(&self, class: IoClass, sample: ReadSample) {
         if class.is_bulk() {
             let is_limited = self.queues.iter().any(PrioritySemaphore::has_waiters);
+            self.state.lock().congestion.record_accepted_read(sample);
             self.update_state(|state| match sample.length < self.range_bytes {
                 true => state.congestion.record_small_read(),
                 false => state.congestion.record_read(sample, is_limited),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::SnapshotRef;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Geometry, PageWriter};
 
@@ -40,6 +40,21 @@ impl SnapshotEngine {
         Operation::new(&self.shared).verify_snapshot(snapshot).await
     }
 
+    /// Like [`Self::verify`], but an intact copy in the cache suffices for a page of the template.
+    pub async fn verify_with_cached_template(
+        &self,
+        snapshot: &SnapshotRef,
+    ) -> Result<(), RestoreError> {
+        let (uncached, cached) =
+            (Operation::new(&self.shared), Operation::new(&self.shared).with_cache());
+        let manifest = uncached.read_manifest(snapshot, None).await?;
+        let sources = uncached.list_page_sources(snapshot, &manifest).await?;
+        let (template_sources, own_sources): (Vec<_>, Vec<_>) = (sources.into_iter())
+            .partition(|source| matches!(source.writer, SnapshotOrigin::Template { .. }));
+        uncached.copy_sources(&own_sources, None).await?;
+        cached.copy_sources(&template_sources, None).await
+    }
+
     /// Like [`Self::verify`], but waits during a store outage, and reports an object that stays
     /// unreadable while the store answers as corrupt.
     pub async fn verify_readable(&self, snapshot: &SnapshotRef) -> Result<(), RestoreError> {
@@ -60,10 +75,17 @@ impl Operation<'_> {
         manifest: &Manifest,
         writer: Option<&dyn PageWriter>,
     ) -> Result<(), RestoreError> {
-        let sources = self.list_page_sources(snapshot, manifest).await?;
+        self.copy_sources(&self.list_page_sources(snapshot, manifest).await?, writer).await
+    }
+
+    async fn copy_sources(
+        &self,
+        sources: &[PackPages],
+        writer: Option<&dyn PageWriter>,
+    ) -> Result<(), RestoreError> {
         let copy_range =
             |(source, read)| self.copy_range(source, self.extend_to_index(read), writer);
-        let copies = self.run_concurrently(self.plan_reads(&sources).map(copy_range));
+        let copies = self.run_concurrently(self.plan_reads(sources).map(copy_range));
         copies.await.map(drop)
     }
 

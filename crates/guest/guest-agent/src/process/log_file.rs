@@ -14,7 +14,7 @@ use bytes::Buf;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::pipe::{SpliceFlags, splice};
 
-const HEADER_BYTES: u64 = 24;
+pub(super) const HEADER_BYTES: u64 = 24;
 const ENTRY_HEADER_BYTES: usize = 5;
 const MERGE_BYTES: u64 = 32 << 10;
 const CHUNK_BYTES: usize = 32 << 10;
@@ -170,16 +170,22 @@ impl LogFile {
         Ok(Entry { source, data, end_offset: end_offset - remainder.len() as u64 })
     }
 
-    /// Discards the entries that end at or before `offset`.
-    pub(super) fn discard_entries(&mut self, offset: u64) -> io::Result<()> {
-        let previous_offset = self.header.start_offset;
-        let mut start_offset = previous_offset;
-        while start_offset < offset {
+    /// Returns the start of the retained entry that contains `offset`, or the nearest end of the log.
+    pub(super) fn find_entry_start(&self, offset: u64) -> io::Result<u64> {
+        let mut start_offset = self.header.start_offset;
+        while start_offset < offset.min(self.header.end_offset) {
             match self.read_entry_header(start_offset)? {
                 (_, end_offset) if end_offset <= offset => start_offset = end_offset,
                 _ => break,
             }
         }
+        Ok(start_offset)
+    }
+
+    /// Discards the entries that end at or before `offset`.
+    pub(super) fn discard_entries(&mut self, offset: u64) -> io::Result<()> {
+        let previous_offset = self.header.start_offset;
+        let start_offset = self.find_entry_start(offset)?;
         if start_offset == previous_offset {
             return Ok(());
         }

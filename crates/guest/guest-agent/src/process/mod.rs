@@ -34,7 +34,7 @@ use crate::account::Account;
 use crate::connect::{FrameReader, Message, encode_stream};
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::discard_body;
-use crate::{Agent, CONFIRMATION_HEADER};
+use crate::{Agent, CONFIRMATION_HEADER, REPLAY_OFFSET_HEADER};
 
 pub(crate) fn create_router() -> Router<Arc<Agent>> {
     Router::new()
@@ -66,8 +66,9 @@ async fn start_process(
 fn encode_output(stream: Result<OutputStream, AgentError>) -> Response {
     let id = stream.as_ref().ok().and_then(|it| it.confirmation_id);
     let path = id.map(|id| format!("/streams/{id}/confirm"));
+    let offset = stream.as_ref().ok().map(|stream| [(REPLAY_OFFSET_HEADER, stream.replay_offset)]);
     let response = encode_stream(stream.map(|it| it.events));
-    (path.map(|path| [(CONFIRMATION_HEADER, path)]), response).into_response()
+    (path.map(|path| [(CONFIRMATION_HEADER, path)]), offset, response).into_response()
 }
 
 #[derive(Deserialize)]
@@ -87,18 +88,30 @@ async fn confirm_stream(
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn parse_timeout(headers: &HeaderMap) -> Result<Option<Duration>, AgentError> {
-    let Some(value) = headers.get("connect-timeout-ms") else { return Ok(None) };
-    match value.to_str().ok().and_then(|text| text.parse().ok()) {
-        Some(0) => Ok(None),
-        Some(milliseconds) => Ok(Some(Duration::from_millis(milliseconds))),
-        None => Err(reject_argument(format_args!("Connect-Timeout-Ms is {value:?}, not a number"))),
-    }
+fn parse_number(headers: &HeaderMap, name: &str) -> Result<Option<u64>, AgentError> {
+    let Some(value) = headers.get(name) else { return Ok(None) };
+    let number = value.to_str().ok().and_then(|text| text.parse().ok());
+    number
+        .map(Some)
+        .ok_or_else(|| reject_argument(format_args!("{name} is {value:?}, not a number")))
 }
 
-async fn connect_process(State(agent): State<Arc<Agent>>, body: Body) -> Response {
-    let request = FrameReader::new(body).require_message::<ProcessRequest>().await;
-    encode_output(request.and_then(|it| agent.processes.connect_process(&it.process)))
+fn parse_timeout(headers: &HeaderMap) -> Result<Option<Duration>, AgentError> {
+    let timeout = parse_number(headers, "Connect-Timeout-Ms")?.map(Duration::from_millis);
+    Ok(timeout.filter(|timeout| !timeout.is_zero()))
+}
+
+async fn connect_process(
+    State(agent): State<Arc<Agent>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let connect = async {
+        let request = FrameReader::new(body).require_message::<ProcessRequest>().await?;
+        let replay_offset = parse_number(&headers, REPLAY_OFFSET_HEADER.as_str())?;
+        agent.processes.connect_process(&request.process, replay_offset)
+    };
+    encode_output(connect.await)
 }
 
 async fn list_processes(State(agent): State<Arc<Agent>>, _: Message<Value>) -> Json<Value> {

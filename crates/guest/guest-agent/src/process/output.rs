@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::backlog::BacklogBudget;
-use super::log_file::{Header, LogFile, Source};
+use super::log_file::{HEADER_BYTES, Header, LogFile, Source};
 use super::messages::{self, Outcome, StartRequest};
 use crate::error::{AgentError, Code};
 
@@ -109,6 +109,13 @@ impl State {
     fn find_confirmable_offset(&self, id: u64) -> Option<u64> {
         let offset = self.cursors.range(..id).map(|(_, cursor)| cursor.offset).max();
         offset.filter(|&it| self.has_input && it > self.file.header.confirmed_offset)
+    }
+
+    /// Returns the file offset at which a stream repeats the output from `replay_offset`. One before the
+    /// retained output makes the stream report a gap.
+    fn find_replay_start(&self, replay_offset: u64) -> u64 {
+        let offset = replay_offset.saturating_add(HEADER_BYTES);
+        self.file.find_entry_start(offset).map_or(HEADER_BYTES, |start| start.min(offset))
     }
 
     /// Returns the next event of stream `id`, or `None` after its last.
@@ -220,14 +227,23 @@ impl Output {
         })
     }
 
-    /// Opens a stream of the start event, the output that is not confirmed, and the last event.
-    pub(super) fn open_stream(&self, id: u64, pid: u32) -> OutputStream {
-        let (has_input, confirmable_offset) = self.update_state(|state| {
-            let offset = state.file.header.confirmed_offset;
+    /// Opens a stream of the start event, the output from `replay_offset` or else that which is not
+    /// confirmed, and the last event.
+    pub(super) fn open_stream(
+        &self,
+        id: u64,
+        pid: u32,
+        replay_offset: Option<u64>,
+    ) -> OutputStream {
+        let (has_input, offset, confirmable_offset) = self.update_state(|state| {
+            let (offset, confirmable_offset) = match replay_offset {
+                Some(offset) => (state.find_replay_start(offset), None),
+                None => (state.file.header.confirmed_offset, state.find_confirmable_offset(id)),
+            };
             let cursor =
                 Cursor { offset, has_gap: false, event_count: 1, event_offsets: [offset].into() };
             state.cursors.insert(id, cursor);
-            (state.has_input, state.find_confirmable_offset(id))
+            (state.has_input, offset, confirmable_offset)
         });
         let reader = Reader { output: self.clone(), id };
         let events = stream::once(async move {
@@ -237,13 +253,19 @@ impl Output {
             stream::unfold(reader, async |it| Some((it.read_event().await?, it)))
         });
         let events = stream::iter([Ok(messages::create_start_event(pid))]).chain(events.flatten());
-        OutputStream { confirmation_id: has_input.then_some(id), events: events.boxed() }
+        OutputStream {
+            confirmation_id: has_input.then_some(id),
+            replay_offset: offset - HEADER_BYTES,
+            events: events.boxed(),
+        }
     }
 }
 
 pub(super) struct OutputStream {
     /// The id for [`Output::confirm_stream`], or `None` if every stream repeats the output.
     pub(super) confirmation_id: Option<u64>,
+    /// The argument with which a later stream repeats all output of this one.
+    pub(super) replay_offset: u64,
     pub(super) events: BoxStream<'static, Event>,
 }
 
@@ -305,8 +327,8 @@ mod tests {
         let file = LogFile::from_descriptor(LogFile::create_descriptor().unwrap()).unwrap();
         let request = serde_json::from_str(r#"{ "process": {} }"#).unwrap();
         let output = Output::new(file, &request, budget.clone());
-        let unread_events = output.open_stream(1, 1);
-        let mut events = std::pin::pin!(output.open_stream(2, 1).events.skip(1));
+        let unread_events = output.open_stream(1, 1, None);
+        let mut events = std::pin::pin!(output.open_stream(2, 1, None).events.skip(1));
         let mut chunk_count = 0;
         while chunk_count < 200 && output.wait_for_capacity().now_or_never().is_some() {
             writer.write_all(&chunk).unwrap();

@@ -109,7 +109,7 @@ impl ProcessTable {
                 .with_path("start", Path::new(&record.request.process.cmd))?;
         let pid = child.id().expect("the child has not been awaited");
         let output = self.add_entry(key, pid, &record, files.log);
-        let stream = self.open_stream(&output, pid);
+        let stream = self.open_stream(&output, pid, None);
         let process = Process::new(key, pid, record, output, streams.input, streams.terminal);
         self.track_process(process, files.record, streams.outputs, StatusSource::Child(child));
         Ok(stream)
@@ -194,20 +194,24 @@ impl ProcessTable {
         }
     }
 
-    fn open_stream(&self, output: &Output, pid: u32) -> OutputStream {
+    fn open_stream(&self, output: &Output, pid: u32, replay_offset: Option<u64>) -> OutputStream {
         let id = self.next_stream_id.fetch_add(1, Ordering::Relaxed);
-        output.open_stream(id, pid)
+        output.open_stream(id, pid, replay_offset)
     }
 
     /// Opens a stream of the newest command that matches, and prefers a running one.
-    pub(super) fn connect_process(&self, selector: &Selector) -> Result<OutputStream, AgentError> {
+    pub(super) fn connect_process(
+        &self,
+        selector: &Selector,
+        replay_offset: Option<u64>,
+    ) -> Result<OutputStream, AgentError> {
         let entries = self.entries.lock();
         let matches = entries.values().filter(|entry| entry.is_selected(selector));
         let entry = matches.max_by_key(|entry| entry.process.is_some()).ok_or_else(|| {
             Code::NotFound
                 .with_message(format_args!("no running or recently ended command has {selector:?}"))
         })?;
-        Ok(self.open_stream(&entry.output, entry.pid))
+        Ok(self.open_stream(&entry.output, entry.pid, replay_offset))
     }
 
     pub(super) fn confirm_stream(&self, id: u64, event_count: Option<usize>) -> io::Result<()> {

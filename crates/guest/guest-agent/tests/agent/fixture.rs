@@ -116,7 +116,7 @@ pub(crate) fn encode_frames(messages: &[Value]) -> Vec<u8> {
 }
 
 pub(crate) struct Events {
-    headers: HeaderMap,
+    pub(crate) headers: HeaderMap,
     chunks: BodyDataStream,
     buffer: BytesMut,
 }

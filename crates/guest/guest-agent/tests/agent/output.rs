@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::fixture::TestAgent;
+use crate::fixture::{TestAgent, encode_frames};
 use crate::processes::create_input;
 
 #[tokio::test]
@@ -124,4 +124,37 @@ async fn every_stream_of_a_command_without_input_has_all_output() {
     assert_eq!(events.get_confirmation_path(), None);
     let output = events.read_to_end().await;
     assert!((output.stdout, output.stderr) == (expected.stdout, expected.stderr));
+}
+
+#[tokio::test]
+async fn replay_offset_repeats_confirmed_output() {
+    const HEADER: &str = "sandplane-replay-offset";
+    let agent = TestAgent::new();
+    let script = "echo one; read line; echo two; read line; echo three";
+    let process = agent.start_script(script, json!({})).await.read_selector().await;
+    let mut offsets = Vec::new();
+    for expected in ["one\n", "two\n"] {
+        let mut events = agent.connect_process(&process).await;
+        events.read_until(|output| output.stdout == expected).await;
+        offsets.push(events.headers[HEADER].to_str().unwrap().to_owned());
+        agent.confirm_stream(events).await;
+        agent.call_method("process.Process/SendInput", create_input(&process, "\n")).await;
+    }
+    assert_eq!(offsets[0], "0");
+    agent.wait_until_idle().await;
+    let replay_output = async |offset: &str| {
+        let request = http::Request::post("/process.Process/Connect").header(HEADER, offset);
+        let frames = encode_frames(&[json!({ "process": process })]);
+        agent.open_stream(request, frames).await.read_to_end().await
+    };
+    for (offset, expected) in [
+        ("0", "one\ntwo\nthree\n"),
+        ("1", "one\ntwo\nthree\n"),
+        (&offsets[1], "two\nthree\n"),
+        (&u64::MAX.to_string(), ""),
+    ] {
+        let output = replay_output(offset).await;
+        assert_eq!((&*output.stdout, &output.end["exitCode"]), (expected, &json!(0)), "{offset}");
+    }
+    assert_eq!(replay_output("-1").await.error["code"], "invalid_argument");
 }

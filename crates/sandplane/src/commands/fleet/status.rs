@@ -2,56 +2,31 @@
 
 use anyhow::ensure;
 use sandplane_client::Client;
-use sandplane_lifecycle::{HostHealth, HostState, SessionState};
-use sandplane_protocol::api::Host;
-use sandplane_protocol::inspection::{Overview, Replica};
+use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_protocol::inspection::{Overview, Replica, Severity};
 
-use crate::output::{OutputFormat, format_optional, format_table};
+use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic};
 
 pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
     let overview = client.get_overview().await?;
     // A failure outranks a closed standard output, which exits with 0.
     let printed = format.print_result(&overview, format_overview(&overview));
-    ensure!(
-        overview.has_quorum(),
-        "the coordinators have no quorum, and VMs freeze when their leases end; start the missing replicas, and check the disks and the network of those that are not ready"
-    );
-    ensure!(
-        !overview.is_log_lost,
-        "the coordinators have lost committed commands, so session commands are refused and the counts are unreliable; restore a backup"
-    );
-    let is_store_failing = |it: &&Replica| it.status.is_some_and(|status| status.is_store_failing);
-    let replica_count = overview.replicas.iter().filter(is_store_failing).count();
-    let store_fault =
-        format!("{replica_count} replicas cannot use the object store; their logs give the cause");
-    ensure!(
-        !overview.is_recovering,
-        "the cluster is recovering from a backup, and session requests get 503 until that ends{}",
-        if replica_count > 0 { format!("; {store_fault}") } else { String::new() }
-    );
-    let host_count = list_live_hosts(&overview).filter(|host| host.health.is_store_fault()).count();
-    ensure!(
-        host_count == 0,
-        "the object store is unreachable or denies writes on {host_count} hosts"
-    );
-    ensure!(replica_count == 0, store_fault);
+    let list_messages = |severity| {
+        let problems = overview.problems.iter().filter(|problem| problem.severity == severity);
+        Vec::from_iter(problems.map(|problem| problem.message.as_str()))
+    };
+    for message in list_messages(Severity::Warning) {
+        print_diagnostic(format_args!("warning: {message}"));
+    }
+    let errors = list_messages(Severity::Error);
+    ensure!(errors.is_empty(), errors.join("\nerror: "));
     printed
-}
-
-/// Returns the hosts that send heartbeats. The health of the others is outdated.
-fn list_live_hosts(overview: &Overview) -> impl Iterator<Item = &Host> {
-    use HostState::{Drained, Draining, Ready};
-    overview.hosts.iter().filter(|host| matches!(host.state, Ready | Draining | Drained))
 }
 
 fn format_overview(overview: &Overview) -> String {
     let sessions = overview.sessions.iter().map(|(state, count)| match state {
         SessionState::Dead => format!("{count} {state} ({} deleted)", overview.deleted_count),
         _ => format!("{count} {state}"),
-    });
-    let faults = HostHealth::ALL.iter().filter_map(|&health| {
-        let count = list_live_hosts(overview).filter(|host| host.health == health).count();
-        (health != HostHealth::Healthy && count > 0).then(|| format!("; {count} {health}"))
     });
     let hosts = HostState::ALL.iter().map(|&state| {
         format!("{} {state}", overview.hosts.iter().filter(|host| host.state == state).count())
@@ -61,15 +36,10 @@ fn format_overview(overview: &Overview) -> String {
         format!("{}, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms", it.count)
     });
     format!(
-        "{}Sessions: {}\nHosts: {}{}\nResumes in the last 5 minutes: {resumes}{}\n\n{}",
-        if overview.is_stale {
-            "The answering replica is not ready; its counts may be outdated.\n"
-        } else {
-            ""
-        },
+        "Sessions: {}; {} need a rollback\nHosts: {}\nResumes in the last 5 minutes: {resumes}{}\n\n{}",
         sessions.collect::<Vec<_>>().join(", "),
+        overview.rollback_required_count,
         hosts.collect::<Vec<_>>().join(", "),
-        faults.collect::<String>(),
         if overview.are_resumes_partial { " (may be incomplete)" } else { "" },
         format_table(
             ["REPLICA", "TERM", "APPLIED", "STATE"],

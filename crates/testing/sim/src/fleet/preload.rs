@@ -12,10 +12,11 @@ use futures::executor::block_on;
 use futures::future::try_join_all;
 use sandplane_consensus::{Backup, Replica, ReplicaConfig, StateMachine};
 use sandplane_lifecycle::{
-    BindingBasis, ClusterId, ClusterState, Command, Effect, Epoch, HostId, Incarnation, LogIndex,
-    ManifestDigest, NewSession, Outcome, Registration, ResumeOptions, SessionId, SnapshotBasis,
-    SnapshotId, SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoreId, StoredSnapshot, Template,
-    Term, VmEvent, VmId, VmReport,
+    BindingBasis, CatalogCommand, ClusterId, ClusterState, Command, Effect, Epoch, HostCommand,
+    HostId, Incarnation, LogIndex, ManifestDigest, NewSession, Outcome, Registration,
+    ResumeOptions, SessionCommand, SessionId, SnapshotBasis, SnapshotId, SnapshotOrigin,
+    SnapshotPurpose, SnapshotRef, StoreCommand, StoreId, StoredSnapshot, Template, Term, VmEvent,
+    VmId, VmReport,
 };
 use sandplane_protocol::guest::ByteRange;
 use sandplane_runtime::Runtime;
@@ -106,12 +107,12 @@ impl Preloader {
             host: host.clone(),
         };
         preloader.apply(Command::Initialize(id))?;
-        preloader.apply(Command::BindStore(
+        preloader.apply(Command::Store(StoreCommand::BindStore(
             StoreId::FIRST,
             Default::default(),
             BindingBasis::Contents,
-        ))?;
-        preloader.apply(Command::RegisterHost(Registration {
+        )))?;
+        preloader.apply(Command::Host(HostCommand::Register(Registration {
             host,
             previous_incarnation: Incarnation::default(),
             start_nonce: 0,
@@ -119,13 +120,15 @@ impl Preloader {
             capacity: config.capacity,
             platform: None,
             lease_duration: config.timeouts.lease_duration,
-        }))?;
+            has_unassigned_vms: false,
+            is_disk_full: false,
+        })))?;
         Ok(preloader)
     }
 
-    fn apply(&mut self, command: Command) -> Result<(), EnvironmentError> {
+    fn apply(&mut self, command: impl Into<Command>) -> Result<(), EnvironmentError> {
         self.index = self.index.next();
-        suspend_testpoints(|| self.state.apply(TERM, self.index, command)).0?;
+        suspend_testpoints(|| self.state.apply(TERM, self.index, command.into())).0?;
         Ok(())
     }
 
@@ -157,7 +160,7 @@ impl Preloader {
         let capture = GeneratedCapture::new(self.runtime.clone(), *geometry, extents);
         let hint = WorkingSetHint { expected_pages: working_set.clone(), ..Default::default() };
         let snapshot = self.upload(origin, capture, (None, None), hint)?;
-        self.apply(Command::AddTemplate(Template {
+        self.apply(CatalogCommand::AddTemplate(Template {
             name: name.clone(),
             size: geometry.size,
             snapshot,
@@ -173,13 +176,16 @@ impl Preloader {
     ) -> Result<(), EnvironmentError> {
         let session = population.describe_session(index);
         let (id, size) = (&session.id, session.geometry.size);
-        self.apply(Command::CreateSession(NewSession {
-            id: id.clone(),
-            template: session.template.as_ref().map(|template| template.name.clone()),
-            memory_bytes: Some(size.memory_bytes),
-            disk_bytes: Some(size.disk_bytes),
-            metadata: Default::default(),
-        }))?;
+        self.apply(SessionCommand::Create(
+            NewSession {
+                id: id.clone(),
+                template: session.template.as_ref().map(|template| template.name.clone()),
+                memory_bytes: Some(size.memory_bytes),
+                disk_bytes: Some(size.disk_bytes),
+                metadata: Default::default(),
+            },
+            None,
+        ))?;
         let prefix = format_session_prefix(self.state.id().ok_or("the cluster has no id")?, id);
         // No object names its session, so sessions with equal contents get copies of one upload.
         let key = (class_name.to_owned(), session.version, has_data);
@@ -195,7 +201,7 @@ impl Preloader {
         let manifest = manifest.clone();
         for vm_number in 1..=*vm_count {
             if vm_number > 1 {
-                self.apply(Command::Resume(id.clone(), ResumeOptions::default()))?;
+                self.apply(SessionCommand::Resume(id.clone(), ResumeOptions::default(), None))?;
             }
             self.report_final_snapshot(id, vm_number, manifest.clone())?;
         }
@@ -222,7 +228,7 @@ impl Preloader {
             VmEvent::Destroyed { was_found: true },
         ];
         let (vm, epoch) = (VmId(vm_number), Epoch(vm_number));
-        self.apply(Command::Report {
+        self.apply(HostCommand::Report {
             host: self.host.clone(),
             incarnation: INCARNATION,
             unix_millis: 0,

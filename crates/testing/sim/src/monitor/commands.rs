@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
-    ClusterId, Command, DeadReason, Epoch, Intent, RecoveryPhase, SavedSnapshot, Session,
-    SessionId, SessionState, SnapshotBasis, VmEvent, VmId,
+    ClusterId, Command, DeadReason, Epoch, HostCommand, IntegrityCommand, Intent, PlacementCommand,
+    RecoveryCommand, RecoveryPhase, SavedSnapshot, Session, SessionCommand, SessionId,
+    SessionState, SnapshotBasis, VmEvent, VmId,
 };
 use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
-use super::hosts::HostCommand;
+use super::hosts::HostChange;
 use super::restore::restore_snapshot;
 use super::resumes::check_late_duplicate;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
@@ -41,18 +42,26 @@ impl Monitor {
         let previous_state = committed.clone();
         let described = self.timeline.is_enabled().then(|| describe_command(&command));
         let rollback_epoch = match &command {
-            Command::FencedResume(_, options, _) if options.allow_rollback => options.epoch,
+            Command::Session(SessionCommand::Resume(_, options, _)) if options.allow_rollback => {
+                options.epoch
+            }
             _ => None,
         };
         let is_late_duplicate = completed_resumes.is_late_duplicate(&command);
         let examined_index = match &command {
-            Command::RecordVerification { examined_index, .. } => Some(*examined_index),
+            Command::Integrity(IntegrityCommand::RecordVerification { examined_index, .. }) => {
+                Some(*examined_index)
+            }
             _ => None,
         };
-        let is_late_search = matches!(command, Command::RecordLateSearch { .. });
-        let is_lease_command =
-            matches!(command, Command::DegradeLease { .. } | Command::ConfirmLost(..));
-        let (host_command, rewrites) = (HostCommand::new(&command), list_rewrites(&command));
+        let is_late_search =
+            matches!(command, Command::Recovery(RecoveryCommand::RecordLateSearch { .. }));
+        let is_lease_command = matches!(
+            command,
+            Command::Host(HostCommand::DegradeLease { .. })
+                | Command::Host(HostCommand::ConfirmLost(..))
+        );
+        let (host_command, rewrites) = (HostChange::new(&command), list_rewrites(&command));
         let (outcome, effect) = committed.apply(term, index, command);
         for (session, text) in described.into_iter().flatten() {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
@@ -127,6 +136,7 @@ impl Monitor {
                     is_late_search,
                 ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
+                self.check_rollback_target((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
@@ -211,7 +221,7 @@ impl Monitor {
 
 /// Returns the sessions for which `command` reports a snapshot that does not build on its parent.
 fn list_rewrites(command: &Command) -> Vec<SessionId> {
-    let Command::Report { reports, .. } = command else { return Vec::new() };
+    let Command::Host(HostCommand::Report { reports, .. }) = command else { return Vec::new() };
     let rewrites = reports.iter().filter(|report| {
         matches!(&report.event, VmEvent::SnapshotStored(it) if it.basis != SnapshotBasis::Incremental)
     });
@@ -221,7 +231,7 @@ fn list_rewrites(command: &Command) -> Vec<SessionId> {
 /// Returns a line for each session that `command` names, or one for the cluster.
 fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
     let session = match command {
-        Command::Report { host, incarnation, reports, .. } => {
+        Command::Host(HostCommand::Report { host, incarnation, reports, .. }) => {
             let describe = |report: &sandplane_lifecycle::VmReport| {
                 let event = match &report.event {
                     VmEvent::SnapshotStored(it) => {
@@ -236,17 +246,16 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
             };
             return reports.iter().map(describe).collect();
         }
-        Command::CreateSession(request) => Some(&request.id),
-        Command::FencedResume(session, ..)
-        | Command::Evict(session, _)
-        | Command::Checkpoint(session, _)
-        | Command::SetIdleTimeout(session, _)
-        | Command::UpdateIdleTimeout { session, .. }
-        | Command::RequestVerification(session)
-        | Command::RecordVerification { session, .. }
-        | Command::MoveRestore { session, .. }
-        | Command::Delete(session, _)
-        | Command::ApproveCollection { session, .. } => Some(session),
+        Command::Session(SessionCommand::Create(request, _)) => Some(&request.id),
+        Command::Session(SessionCommand::Resume(session, ..))
+        | Command::Session(SessionCommand::Evict(session, _))
+        | Command::Session(SessionCommand::Checkpoint(session, _))
+        | Command::Session(SessionCommand::UpdateIdleTimeout { session, .. })
+        | Command::Integrity(IntegrityCommand::RequestVerification(session))
+        | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
+        | Command::Placement(PlacementCommand::MoveRestore { session, .. })
+        | Command::Session(SessionCommand::Delete(session, _))
+        | Command::Session(SessionCommand::ApproveCollection { session, .. }) => Some(session),
         _ => None,
     };
     vec![(session.cloned(), format!("{command:?}"))]

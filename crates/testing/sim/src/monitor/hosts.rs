@@ -1,7 +1,8 @@
 //! Checks of hosts' records at each committed command.
 
 use sandplane_lifecycle::{
-    ClusterState, Command, Generation, HostId, HostState, LeaseState, Outcome, SessionId,
+    ClusterState, Command, Generation, HostCommand, HostId, HostState, LeaseState, Outcome,
+    PlacementCommand, SessionId,
 };
 use sandplane_testpoint::record_coverage;
 
@@ -10,7 +11,7 @@ use super::{Finding, Monitor, MonitorState, require};
 use crate::foreign::is_foreign;
 
 /// The parts of a command that concern one host.
-pub(super) struct HostCommand {
+pub(super) struct HostChange {
     id: HostId,
     is_operator_statement: bool,
     drain_request: Option<DrainRequest>,
@@ -19,26 +20,25 @@ pub(super) struct HostCommand {
 /// The expected generation and the new value of `is_draining`.
 pub(super) type DrainRequest = (Generation, bool);
 
-impl HostCommand {
+impl HostChange {
     pub(super) fn new(command: &Command) -> Option<Self> {
         let mut drain_request = None;
         let id = match command {
-            Command::RegisterHost(registration)
-            | Command::RegisterRestrictedHost { registration, .. } => &registration.host,
-            Command::Report { host, .. }
-            | Command::ReportInventory { host, .. }
-            | Command::SetHostHealth { host, .. }
-            | Command::ConfirmLost(host, _) => host,
-            Command::DegradeLease { lease, .. }
-            | Command::RenewLease(lease)
-            | Command::RecordSilence { lease, .. } => &lease.host,
-            Command::SetDraining { host, generation, is_draining } => {
+            Command::Host(HostCommand::Register(registration)) => &registration.host,
+            Command::Host(HostCommand::Report { host, .. })
+            | Command::Host(HostCommand::ReportInventory { host, .. })
+            | Command::Placement(PlacementCommand::SetHostHealth { host, .. })
+            | Command::Host(HostCommand::ConfirmLost(host, _)) => host,
+            Command::Host(HostCommand::DegradeLease { lease, .. })
+            | Command::Host(HostCommand::RenewLease(lease))
+            | Command::Host(HostCommand::RecordSilence { lease, .. }) => &lease.host,
+            Command::Host(HostCommand::SetDraining { host, generation, is_draining }) => {
                 drain_request = Some((*generation, *is_draining));
                 host
             }
             _ => return None,
         };
-        let is_operator_statement = matches!(command, Command::ConfirmLost(..));
+        let is_operator_statement = matches!(command, Command::Host(HostCommand::ConfirmLost(..)));
         Some(Self { id: id.clone(), is_operator_statement, drain_request })
     }
 }
@@ -53,7 +53,7 @@ impl Monitor {
         &self,
         state: &mut MonitorState,
         previous: &ClusterState,
-        command: &HostCommand,
+        command: &HostChange,
         outcome: &Outcome,
     ) -> Result<(), Finding> {
         let id = &command.id;

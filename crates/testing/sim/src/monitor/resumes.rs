@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sandplane_client::CompletedResume;
-use sandplane_lifecycle::{CallId, Command, Session};
+use sandplane_lifecycle::{CallId, Command, Session, SessionCommand};
 use sandplane_testpoint::record_coverage;
 
 use super::{Finding, Monitor, require};
@@ -15,7 +15,9 @@ pub(super) struct CompletedResumes(BTreeSet<CallId>);
 impl CompletedResumes {
     /// Returns whether `command` is an attempt of a call that has succeeded.
     pub(super) fn is_late_duplicate(&self, command: &Command) -> bool {
-        let Command::FencedResume(_, options, fence) = command else { return false };
+        let Command::Session(SessionCommand::Resume(_, options, Some(fence))) = command else {
+            return false;
+        };
         let is_late = fence.request_id.is_some_and(|id| self.0.contains(&id));
         if is_late && options.allow_rollback {
             record_coverage("late_rollback_duplicate");

@@ -112,6 +112,8 @@ pub(crate) struct SessionTruth {
     pub(crate) captured_page_total: u64,
     /// The latest epoch that had an eviction, and the true time at which its first one began.
     pub(crate) eviction_start: Option<(sandplane_lifecycle::Epoch, Duration)>,
+    /// True time at which its latest create or resume assigned a VM.
+    pub(crate) resume_start: Duration,
     /// True time of each request for a verification.
     pub(crate) verification_times: BTreeMap<LogIndex, Duration>,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_lifecycle::{SessionId, SessionState, SnapshotOrigin, VmEvent, VmSize};
-use sandplane_protocol::api::{CreateSession, Template};
+use sandplane_protocol::api::{CreateSession, ResumeSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
@@ -75,9 +75,7 @@ fn a_vm_reads_its_template_from_the_store_once_the_cache_evicts_it() {
     });
 }
 
-/// Known issue: the interval between bulk reads decays with time, and not with successful reads.
 #[test]
-#[should_panic(expected = "the eviction exceeds the settling bound")]
 fn eviction_ends_within_the_settling_bound_after_store_throttling() {
     const MEMORY_BYTES: u64 = 1024 * 4096;
     let mut config = create_config();
@@ -97,6 +95,43 @@ fn eviction_ends_within_the_settling_bound_after_store_throttling() {
         let state = client.get_session(&id).await.unwrap().state;
         assert_eq!(state, SessionState::Idle, "the eviction exceeds the settling bound");
     });
+}
+
+#[test]
+fn rollback_keeps_the_vm_that_holds_a_page_with_unreported_damage() {
+    for key_part in ["/sessions/lazy/", "/templates/"] {
+        let mut config = create_config();
+        (config.cache_bytes, config.timeouts.idle_timeout) = (0, Duration::from_secs(300));
+        (config.engine.frame_bytes, config.engine.pack_bytes) = (4096, 4096);
+        run_script(&config, &["DamagedRead"], async |script| {
+            let (cluster, client) = (&script.cluster, &script.client);
+            let (id, _) = create_lazy_session(script, TEMPLATE_BYTES).await;
+            let guest = client.open_guest(&id);
+            guest.write(Device::Disk, 0, "saved".into()).await.unwrap();
+            let memory = guest.read(Device::Memory, 0, TEMPLATE_BYTES).await.unwrap().data;
+            client
+                .checkpoint_session(&id, client.get_session(&id).await.unwrap().epoch)
+                .await
+                .unwrap();
+            cluster.kill_node(FIRST_HOST);
+            let session = client.wait_for_session(&id, |session| session.rollback_required).await;
+            let key = crate::host_disks::list_packs(script, key_part).pop().unwrap();
+            cluster.damage_object(&key, ObjectDamage::InvertedByte(10));
+
+            let request = ResumeSession {
+                allow_rollback: true,
+                epoch: Some(session.unwrap().epoch),
+                host: None,
+            };
+            client.resume_session(&id, &request).await.unwrap_err();
+            cluster.start_node(FIRST_HOST);
+            client.wait_for_session(&id, |session| session.binding.is_some()).await.unwrap();
+            let guest = client.open_guest(&id);
+            assert_eq!(guest.read(Device::Disk, 0, 5).await.unwrap().data, "saved");
+            assert_eq!(guest.read(Device::Memory, 0, TEMPLATE_BYTES).await.unwrap().data, memory);
+            cluster.repair_objects();
+        });
+    }
 }
 
 /// The first agent finds the damage and cannot report it. The second must find it again.

@@ -90,6 +90,8 @@ pub(super) struct ContentModel {
     unknown_writes: Vec<UnknownWrite>,
     /// For each `rollback_count`, the highest position known to be saved, ascending.
     saved: Vec<Position>,
+    /// The position from which the first replayed answer after each rollback continued.
+    rollback_positions: Vec<Position>,
     pub(super) verified_count: u64,
     pub(super) unverified_count: u64,
 }
@@ -103,6 +105,7 @@ impl ContentModel {
             queue: VecDeque::new(),
             unknown_writes: Vec::new(),
             saved: Vec::new(),
+            rollback_positions: Vec::new(),
             verified_count: 0,
             unverified_count: 0,
         }
@@ -121,13 +124,26 @@ impl ContentModel {
         self.unknown_writes.push(write);
     }
 
-    /// Records that no later rollback may rewind past `position`.
-    pub(super) fn mark_saved(&mut self, position: Position) {
-        if self.saved.last().is_none_or(|last| *last < position) {
-            self.saved.pop_if(|last| last.rollback_count == position.rollback_count);
-            self.saved.push(position);
+    /// Records that no later rollback may rewind past `position`, and checks those already replayed.
+    pub(super) fn mark_saved(&mut self, position: Position) -> Result<(), Finding> {
+        let count = position.rollback_count;
+        for later in
+            self.rollback_positions.iter().rev().take_while(|later| later.rollback_count > count)
+        {
+            require!(
+                later.write_sequence >= position.write_sequence,
+                SavedWriteLost,
+                "write_sequence was {} after a rollback, but {} was saved before it",
+                later.write_sequence,
+                position.write_sequence
+            );
+        }
+        match self.saved.binary_search_by_key(&count, |saved| saved.rollback_count) {
+            Ok(index) => self.saved[index] = self.saved[index].max(position),
+            Err(index) => self.saved.insert(index, position),
         }
         self.undo_graph.forget_up_to(self.get_saved_sequence(self.position.rollback_count));
+        Ok(())
     }
 
     /// Returns the highest `write_sequence` that was saved at or before `rollback_count`.
@@ -159,6 +175,8 @@ impl ContentModel {
         );
         let preceding_sequence = write_sequence - u64::from(answer.is_write());
         if is_rollback {
+            self.rollback_positions
+                .push(Position { rollback_count, write_sequence: preceding_sequence });
             let saved_sequence = self.get_saved_sequence(rollback_count - 1);
             require!(
                 preceding_sequence >= saved_sequence,

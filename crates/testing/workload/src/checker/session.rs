@@ -165,7 +165,7 @@ impl SessionChecker {
             && (matches!(request.operation, Operation::Checkpoint { .. })
                 || (view.state == SessionState::Idle && !view.rollback_required))
         {
-            self.contents.mark_saved(request.position);
+            self.contents.mark_saved(request.position)?;
         }
         Ok(())
     }

@@ -323,6 +323,33 @@ fn rollback_keeps_a_prefix_that_includes_the_saved_writes() {
 }
 
 #[test]
+fn checkpoint_that_completes_after_one_of_a_later_rollback_saves_its_writes() {
+    let mut history = create_checkpointed_history();
+    let late_checkpoint = history.invoke(Operation::Checkpoint { epoch: Epoch(1) });
+    let create_active_view = |epoch, snapshot| SessionView {
+        rollback_count: epoch - 1,
+        ..create_view(SessionState::Active, epoch, Some(snapshot))
+    };
+    let rollback = Operation::Resume { allow_rollback: true, epoch: Some(Epoch(1)), host: None };
+    history.epoch = Some(Epoch(2));
+    history.call(rollback, create_active_view(2, "b"));
+    history.call(Operation::Checkpoint { epoch: Epoch(2) }, create_active_view(2, "c"));
+    let outcome = Outcome::Session(create_active_view(1, "b"));
+    for is_read_first in [false, true] {
+        let finish_history = |keys: &[u64]| {
+            let mut history = history.clone();
+            match is_read_first {
+                true => history.digest(keys).complete(late_checkpoint, outcome.clone()),
+                false => history.complete(late_checkpoint, outcome.clone()).digest(keys),
+            };
+            history
+        };
+        finish_history(&[1, 2, 3]).assert_valid();
+        finish_history(&[1, 2]).assert_violates(Rule::SavedWriteLost);
+    }
+}
+
+#[test]
 fn clean_idle_saves_every_write() {
     for rollback_required in [false, true] {
         let view =

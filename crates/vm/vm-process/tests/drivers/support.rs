@@ -76,7 +76,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         eviction_grace_period: Duration::ZERO,
         checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,
     };
-    match machine.next_action(&host) {
+    match machine.next_actions(&host).pop().unwrap() {
         Action::Destroy(permit) => permit,
         _ => panic!("the retired VM {key} may not be destroyed"),
     }

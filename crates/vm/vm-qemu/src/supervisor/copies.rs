@@ -14,8 +14,9 @@ use sandplane_vm::{Device, PAGE_BYTES};
 use sandplane_vm_process::MonitoredVm;
 use tokio::runtime::Handle;
 
-use super::write_mode::{enable_write_mode, is_on_volatile_overlay, select_write_mode};
+use super::write_mode::{can_lose_writes, enable_write_mode, select_write_mode};
 use super::writeback::WritebackWatcher;
+use crate::RestoreMode;
 use crate::arguments::DeviceFiles;
 use crate::arguments::DiskWriteMode;
 use crate::machine::create_memory_file;
@@ -32,14 +33,18 @@ pub(super) struct DeviceCopies {
 }
 
 impl DeviceCopies {
-    pub(super) fn create(vm: Arc<MonitoredVm>) -> io::Result<Self> {
+    pub(super) fn create(vm: Arc<MonitoredVm>, mode: RestoreMode) -> io::Result<Self> {
         let copies = [create_memory_file()?, tempfile::tempfile_in(&vm.directory)?];
         let disk_writeback = WritebackWatcher::new(&copies[Device::Disk as usize])?;
         let disk_write_mode = select_write_mode(&copies[Device::Disk as usize])?;
-        if disk_write_mode == DiskWriteMode::Buffered && is_on_volatile_overlay(&vm.directory)? {
+        if mode != RestoreMode::EagerBuffered
+            && can_lose_writes(&copies[Device::Disk as usize], disk_write_mode)?
+        {
             return Err(io::Error::other(
-                "--data-dir is on a volatile overlayfs, where a failed writeback would end an eager \
-                 guest; move it to another file system, or use --qemu-restore lazy",
+                "--data-dir is on a file system that cannot sync each write, such as a volatile \
+                 overlayfs or one without the file attribute S, so a failed writeback would end an \
+                 eager guest; move it to XFS, ext4, Btrfs or tmpfs, use --qemu-restore lazy, or \
+                 accept that risk with --qemu-restore eager-buffered",
             ));
         }
         for (device, copy) in Device::ALL.into_iter().zip(&copies) {

@@ -27,7 +27,9 @@ impl Devices {
     pub(super) fn create(mode: RestoreMode, vm: Arc<MonitoredVm>) -> io::Result<Self> {
         Ok(match mode {
             RestoreMode::Lazy => Self::Fuse(Arc::new(FuseDevices::mount(vm)?)),
-            RestoreMode::Eager => Self::Copies(Arc::new(DeviceCopies::create(vm)?)),
+            RestoreMode::Eager | RestoreMode::EagerBuffered => {
+                Self::Copies(Arc::new(DeviceCopies::create(vm, mode)?))
+            }
         })
     }
 

@@ -5,7 +5,6 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
 
 use rustix::fs::{AtFlags, IFlags, StatxFlags, fstatfs, ioctl_getflags, ioctl_setflags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -53,19 +52,9 @@ pub(super) fn enable_write_mode(file: &File, mode: DiskWriteMode) -> io::Result<
     Ok(())
 }
 
-/// Returns whether `directory` is verifiably on an overlayfs that writes to a device and ignores syncs.
-/// No write mode is safe there. An upper tmpfs, which has no writeback, rejects `FS_SYNC_FL`.
-pub(super) fn is_on_volatile_overlay(directory: &Path) -> io::Result<bool> {
-    let file = tempfile::tempfile_in(directory)?;
-    if fstatfs(&file)?.f_type != libc::OVERLAYFS_SUPER_MAGIC
-        || change_flags(&file, |it| it | IFlags::SYNC).is_err()
-    {
-        return Ok(false);
-    }
-    change_flags(&file, |it| it.difference(IFlags::SYNC))?;
-    file.write_all_at(&[1; PAGE_BYTES as usize], 0)?;
-    file.sync_data()?;
-    is_first_page_counted(&file, "Private_Dirty:")
+/// Returns whether a writeback can lose a completed write to `file`. A tmpfs has no writeback.
+pub(super) fn can_lose_writes(file: &File, mode: DiskWriteMode) -> io::Result<bool> {
+    Ok(mode == DiskWriteMode::Buffered && fstatfs(file)?.f_type != libc::TMPFS_MAGIC)
 }
 
 fn change_flags(file: &File, change: impl FnOnce(IFlags) -> IFlags) -> io::Result<()> {
@@ -104,11 +93,6 @@ fn probe_synchronous_write(file: &File) -> io::Result<bool> {
 /// Returns whether a mapping of the first page of `file` shows it as clean. `cachestat` needs Linux 6.5,
 /// and counts no page of a file on overlayfs.
 fn is_first_page_clean(file: &File) -> io::Result<bool> {
-    is_first_page_counted(file, "Private_Clean:")
-}
-
-/// Returns whether `smaps_field` is nonzero for a mapping of the first page of `file`.
-fn is_first_page_counted(file: &File, smaps_field: &str) -> io::Result<bool> {
     let (length, flags) = (PAGE_BYTES as usize, MapFlags::PRIVATE | MapFlags::POPULATE);
     // SAFETY: the kernel chooses the address, and nothing accesses the mapping.
     let address = unsafe { mmap(std::ptr::null_mut(), length, ProtFlags::READ, flags, file, 0) }?;
@@ -120,7 +104,7 @@ fn is_first_page_counted(file: &File, smaps_field: &str) -> io::Result<bool> {
         .lines()
         .skip_while(|line| !line.starts_with(&header))
         .take_while(|line| !line.starts_with("VmFlags:"))
-        .filter_map(|line| line.strip_prefix(smaps_field))
+        .filter_map(|line| line.strip_prefix("Private_Clean:"))
         .any(|size| size.trim() != "0 kB"))
 }
 

@@ -2,6 +2,7 @@
 
 mod disk;
 mod initramfs;
+mod trial;
 mod working_set;
 
 use std::fs::File;
@@ -13,9 +14,9 @@ use bytes::Bytes;
 use sandplane_lifecycle::{VmPlatform, VmSize};
 use sandplane_vm::RoaringBitmap;
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use self::working_set::{record_working_set, run_empty_command};
+use self::trial::{TrialError, run_trial_command};
+use self::working_set::record_working_set;
 use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::{BootFiles, BootLayout};
 use crate::channel::Channel;
@@ -28,7 +29,6 @@ use crate::{QemuError, QemuSettings};
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 const BOOT_TIMEOUT: Duration = Duration::from_secs(600);
 const SHOWN_CONSOLE_LINE_COUNT: usize = 40;
-const HEALTH_REQUEST: &[u8] = b"GET /health HTTP/1.1\r\nhost: guest\r\nconnection: close\r\n\r\n";
 
 /// What a template is built from.
 #[derive(Clone, Debug)]
@@ -112,6 +112,9 @@ pub async fn build_template(
     let result = boot_and_save(&mut machine, &layout).await;
     let console = machine.terminate().await;
     let stream = result.map_err(|error| {
+        if error.get_ref().is_some_and(|cause| cause.is::<TrialError>()) {
+            return QemuError::InvalidInput(error.to_string());
+        }
         let lines: Vec<_> = console.lines().collect();
         let tail = lines[lines.len().saturating_sub(SHOWN_CONSOLE_LINE_COUNT)..].join("\n");
         describe_failure("boot the guest")(io::Error::other(format!("{error}\n{tail}")))
@@ -135,12 +138,8 @@ async fn boot_and_save(machine: &mut Machine, layout: &BootLayout) -> io::Result
     machine.resume().await?;
     let channel = Channel::open(machine.ports.clone())?;
     // The command leaves the shell in the guest's page cache, so no session reads it from the disk.
-    let start_agent = async {
-        check_agent(&channel).await?;
-        run_empty_command(&channel).await
-    };
     tokio::select! {
-        result = tokio::time::timeout(BOOT_TIMEOUT, start_agent) => result??,
+        result = tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)) => result??,
         () = machine.wait_for_exit() => {
             machine.has_guest_shut_down()?;
             return Err(io::Error::other("it stopped before its agent answered"));
@@ -148,17 +147,4 @@ async fn boot_and_save(machine: &mut Machine, layout: &BootLayout) -> io::Result
     }
     machine.stop().await?;
     machine.save_state().await
-}
-
-async fn check_agent(channel: &Channel) -> io::Result<()> {
-    let mut stream = BufReader::new(channel.opener.open_stream().await?);
-    stream.write_all(HEALTH_REQUEST).await?;
-    let mut status_line = String::new();
-    stream.read_line(&mut status_line).await?;
-    match status_line.starts_with("HTTP/1.1 2") {
-        true => Ok(()),
-        false => {
-            Err(io::Error::other(format!("the agent answered {status_line:?} to GET /health")))
-        }
-    }
 }

@@ -5,9 +5,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use sandplane_vm::RoaringBitmap;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::BOOT_TIMEOUT;
+use super::trial::run_trial_command;
 use crate::QemuSettings;
 use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::BootLayout;
@@ -15,24 +15,6 @@ use crate::channel::Channel;
 use crate::machine::{Machine, create_memory_file, get_descriptor_path};
 use crate::pagemap::select_mapped_pages;
 use crate::sparse::{list_allocated_pages, visit_chunks};
-
-/// How E2B's SDKs start a command.
-const START_MESSAGE: &str = r#"{"process":{"cmd":"/bin/bash","args":["-l","-c","true"]}}"#;
-
-/// Has the guest agent run an empty command. Its result is ignored: an image without a shell still
-/// makes a template.
-pub(super) async fn run_empty_command(channel: &Channel) -> io::Result<()> {
-    let length = START_MESSAGE.len() as u32;
-    let body = [&[0], &length.to_be_bytes()[..], START_MESSAGE.as_bytes()].concat();
-    let head = format!(
-        "POST /process.Process/Start HTTP/1.1\r\nhost: guest\r\nconnection: close\r\n\
-         content-type: application/connect+json\r\ncontent-length: {}\r\n\r\n",
-        body.len()
-    );
-    let mut stream = channel.opener.open_stream().await?;
-    stream.write_all(&[head.as_bytes(), &body].concat()).await?;
-    stream.read_to_end(&mut Vec::new()).await.map(drop)
-}
 
 fn copy_file(source: &File, target: File) -> io::Result<File> {
     target.set_len(source.metadata()?.len())?;
@@ -62,7 +44,7 @@ pub(super) async fn record_working_set(
     machine.resume().await?;
     let channel = Channel::open(machine.ports.clone())?;
     tokio::select! {
-        result = tokio::time::timeout(BOOT_TIMEOUT, run_empty_command(&channel)) => result??,
+        result = tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)) => result??,
         () = machine.wait_for_exit() => return Err(io::Error::other("QEMU has exited")),
     }
     let memory_path = fs::read_link(get_descriptor_path(&copies[0]))?;

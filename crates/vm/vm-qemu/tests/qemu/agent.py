@@ -63,6 +63,10 @@ class Windows:
         match route:
             case "GET /health":
                 return b""
+            case "POST /process.Process/Start":
+                exit_code = subprocess.call(["/bin/bash", "-l", "-c", "true"])
+                event = json.dumps({"event": {"end": {"exitCode": exit_code}}}).encode()
+                return struct.pack(">BI", 0, len(event)) + event
             case "GET /layout":
                 return json.dumps(self.get_layout()).encode()
             case "GET /status":

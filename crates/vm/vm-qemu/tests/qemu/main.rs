@@ -45,5 +45,6 @@ mod restores;
 #[path = "../../../vm-process/tests/drivers/support.rs"]
 mod support;
 mod template;
+mod versions;
 mod window;
 mod writeback;

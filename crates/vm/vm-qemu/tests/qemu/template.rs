@@ -22,7 +22,7 @@ pub(crate) const GUEST_SIZE: VmSize = VmSize { memory_bytes: 256 << 20, disk_byt
 const BATCH_PAGE_COUNT: usize = 1024;
 
 /// Returns `path` in the directory that `templates/debian/prepare` filled.
-fn get_input_path(path: &str) -> PathBuf {
+pub(crate) fn get_input_path(path: &str) -> PathBuf {
     let directory = std::env::var_os("SANDPLANE_GUEST_CACHE");
     Path::new(&directory.expect("SANDPLANE_GUEST_CACHE is not set; run .ci/qemu")).join(path)
 }

@@ -29,7 +29,7 @@ const MAX_REBALANCING_BURST: u32 = 32;
 /// Limits the placements that give up a cache to balance the load, so that hosts that join empty do
 /// not make every resume cold. Its clock is the number of placements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(in crate::cluster) struct RebalancingBudget {
+pub(crate) struct RebalancingBudget {
     debt: u32,
 }
 

@@ -25,34 +25,34 @@ const MAX_FAILED_HOST_COUNT: usize = 64;
 
 /// What the indexes of available hosts hold of one host.
 #[derive(Clone, Copy)]
-pub(in crate::cluster) struct Availability {
+pub(crate) struct Availability {
     is_healthy: bool,
     load: Option<HostLoad>,
 }
 
 impl Host {
-    pub(in crate::cluster) fn get_availability(&self) -> Availability {
+    pub(crate) fn get_availability(&self) -> Availability {
         Availability { is_healthy: self.health == HostHealth::Healthy, load: self.compute_load() }
     }
 
     /// Returns whether its health was observed under an earlier incarnation.
     pub fn is_health_inherited(&self) -> bool {
-        self.version4.is_health_inherited
+        self.placement.is_health_inherited
     }
 
     /// Returns the latest fault, since the host was last healthy, that can outlast its agent and that
     /// a registration does not measure.
-    pub(in crate::cluster) fn get_persistent_fault(&self) -> Option<HostHealth> {
+    pub(crate) fn get_persistent_fault(&self) -> Option<HostHealth> {
         let is_persistent = self.health.is_store_fault() || self.health == HostHealth::DiskStalled;
-        is_persistent.then_some(self.health).or(self.version4.masked_fault)
+        is_persistent.then_some(self.health).or(self.placement.masked_fault)
     }
 
     /// Applies the previous incarnation's `fault` to a newly registered host.
-    pub(in crate::cluster) fn inherit_fault(&mut self, fault: HostHealth) {
+    pub(crate) fn inherit_fault(&mut self, fault: HostHealth) {
         if self.health == HostHealth::Healthy {
-            (self.health, self.version4.is_health_inherited) = (fault, true);
+            (self.health, self.placement.is_health_inherited) = (fault, true);
         } else {
-            self.version4.masked_fault = Some(fault);
+            self.placement.masked_fault = Some(fault);
         }
     }
 }
@@ -66,39 +66,39 @@ impl Session {
 
     /// Returns the number of times that its open restore was moved.
     pub fn move_count(&self) -> u32 {
-        self.extension().version4.move_count
+        self.extension().placement.move_count
     }
 
     fn record_move(&mut self, left_host: HostId) {
-        let fields = &mut self.extension_mut().version4;
+        let fields = &mut self.extension_mut().placement;
         fields.move_count = fields.move_count.saturating_add(1);
         fields.left_hosts.insert(0, left_host);
         fields.left_hosts.truncate(MAX_LEFT_HOST_COUNT);
     }
 
-    pub(in crate::cluster) fn clear_moves(&mut self) {
+    pub(crate) fn clear_moves(&mut self) {
         if self.move_count() > 0 {
-            let fields = &mut self.extension_mut().version4;
+            let fields = &mut self.extension_mut().placement;
             (fields.move_count, fields.left_hosts) = Default::default();
         }
     }
 
     /// Adds the host of the starting VM to `failed_hosts`, unless a request named that host.
-    pub(in crate::cluster) fn record_failed_host(&mut self) {
+    pub(crate) fn record_failed_host(&mut self) {
         let Some(vm) = self.starting.as_ref().filter(|vm| vm.pinned_host.is_none()) else { return };
         let host = vm.placement.host.clone();
-        self.extension_mut().version4.rollback_retry_host.take_if(|id| *id == host);
-        let failed_hosts = &mut self.extension_mut().version4.failed_hosts;
+        self.extension_mut().placement.rollback_retry_host.take_if(|id| *id == host);
+        let failed_hosts = &mut self.extension_mut().placement.failed_hosts;
         failed_hosts.retain(|id| *id != host);
         failed_hosts.insert(0, host);
         failed_hosts.truncate(MAX_FAILED_HOST_COUNT);
     }
 
     /// Clears `failed_hosts` and `rollback_retry_host`.
-    pub(in crate::cluster) fn clear_failed_hosts(&mut self) {
-        let fields = &self.extension().version4;
+    pub(crate) fn clear_failed_hosts(&mut self) {
+        let fields = &self.extension().placement;
         if !fields.failed_hosts.is_empty() || fields.rollback_retry_host.is_some() {
-            let fields = &mut self.extension_mut().version4;
+            let fields = &mut self.extension_mut().placement;
             (fields.failed_hosts, fields.rollback_retry_host) = Default::default();
         }
     }
@@ -106,7 +106,7 @@ impl Session {
     /// Returns whether its open restore is a rollback on `rollback_retry_host`, and `host` has failed
     /// an attempt of it.
     pub fn has_rollback_failed_on(&self, host: &HostId) -> bool {
-        let fields = &self.extension().version4;
+        let fields = &self.extension().placement;
         let vm = self.starting.as_ref().filter(|vm| vm.rollback_epoch.is_some());
         vm.is_some_and(|vm| fields.rollback_retry_host.as_ref() == Some(&vm.placement.host))
             && fields.failed_hosts.contains(host)
@@ -116,7 +116,7 @@ impl Session {
     /// `failed_hosts`. A move to that host would keep retries from reaching the others.
     pub fn has_last_placement_skipped(&self, host: &HostId) -> bool {
         self.starting.as_ref().is_some_and(|vm| vm.placement_count >= MAX_PLACEMENT_COUNT)
-            && self.extension().version4.failed_hosts.contains(host)
+            && self.extension().placement.failed_hosts.contains(host)
     }
 
     /// Returns the hosts to which its restore must not move.
@@ -132,7 +132,7 @@ impl ClusterState {
     pub fn list_move_targets(&self, session: &Session, seed: u64, may_return: bool) -> Vec<&Host> {
         let mut excluded = session.list_excluded_hosts();
         let left_hosts =
-            if may_return { &[][..] } else { &session.extension().version4.left_hosts };
+            if may_return { &[][..] } else { &session.extension().placement.left_hosts };
         excluded.extend_from_slice(left_hosts);
         let hosts =
             HostSearch { state: self, session, excluded: &excluded, seed }.list_alternatives();
@@ -152,12 +152,7 @@ impl ClusterState {
     }
 
     /// Updates the indexes for a host that changed from `old`, which is `None` if it is new.
-    pub(in crate::cluster) fn index_host(
-        &mut self,
-        id: &HostId,
-        old: Option<Availability>,
-        new: Availability,
-    ) {
+    pub(crate) fn index_host(&mut self, id: &HostId, old: Option<Availability>, new: Availability) {
         if old.is_none() {
             self.host_ring.insert(id);
         }
@@ -170,7 +165,7 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
-    pub(in crate::cluster) fn set_host_health(
+    pub(crate) fn set_host_health(
         &mut self,
         id: &HostId,
         incarnation: Incarnation,
@@ -186,12 +181,12 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(in crate::cluster) fn record_health(&mut self, id: &HostId, health: HostHealth) {
+    pub(crate) fn record_health(&mut self, id: &HostId, health: HostHealth) {
         if self.state.rules_version >= RulesVersion::Version3 {
             let keeps_fault = self.has_version4_rules() && health != HostHealth::Healthy;
             self.update_host(id, |host| {
-                host.version4.masked_fault = host.get_persistent_fault().filter(|_| keeps_fault);
-                host.version4.is_health_inherited = false;
+                host.placement.masked_fault = host.get_persistent_fault().filter(|_| keeps_fault);
+                host.placement.is_health_inherited = false;
                 host.health = health;
             });
         }
@@ -202,7 +197,7 @@ impl Transaction<'_> {
     ///
     /// When the placements run out before the healthy hosts do, the marks lead the next request to
     /// the untried ones. One of those always stays healthy, as a target for moves.
-    pub(in crate::cluster) fn record_restore_failures(
+    pub(crate) fn record_restore_failures(
         &mut self,
         session: &Session,
         vm: &StartingVm,
@@ -228,7 +223,7 @@ impl Transaction<'_> {
 
     /// Replaces the starting VM `vm` with one on the best of `targets`. The move does not count
     /// toward the placements after which a resume fails, and without a target nothing changes.
-    pub(in crate::cluster) fn move_restore(
+    pub(crate) fn move_restore(
         &mut self,
         id: &SessionId,
         vm: VmId,

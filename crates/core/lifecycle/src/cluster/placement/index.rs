@@ -10,19 +10,19 @@ const LEAST_LOADED_CANDIDATE_COUNT: usize = 16;
 
 /// The load of a host that accepts VMs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::cluster) struct HostLoad {
+pub(crate) struct HostLoad {
     /// The share of its VM slots in use, in units of which [`Self::ALL_SLOTS`] make a whole.
-    pub(in crate::cluster) slot_share: u64,
-    pub(in crate::cluster) free_memory_bytes: u64,
+    pub(crate) slot_share: u64,
+    pub(crate) free_memory_bytes: u64,
 }
 
 impl HostLoad {
-    pub(in crate::cluster) const ALL_SLOTS: u64 = 1 << 32;
+    pub(crate) const ALL_SLOTS: u64 = 1 << 32;
 }
 
 /// Hosts that accept VMs, indexed by each field of [`HostLoad`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::cluster) struct AvailableHosts {
+pub(crate) struct AvailableHosts {
     by_slot_share: OrdSet<(u64, HostId)>,
     by_free_memory: OrdSet<(u64, HostId)>,
 }
@@ -57,14 +57,14 @@ impl AvailableHosts {
 /// A multiset of hosts in the order of their ids' hashes. Consecutive members are a random sample,
 /// also when a failure affects consecutive ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(in crate::cluster) struct HostRing(OrdMap<(u32, Option<HostId>), u32>);
+pub(crate) struct HostRing(OrdMap<(u32, Option<HostId>), u32>);
 
 impl HostRing {
     fn create_key(id: &HostId) -> (u32, Option<HostId>) {
         (crc32fast::hash(id.as_str().as_bytes()), Some(id.clone()))
     }
 
-    pub(in crate::cluster) fn insert(&mut self, id: &HostId) {
+    pub(crate) fn insert(&mut self, id: &HostId) {
         *self.0.entry(Self::create_key(id)).or_default() += 1;
     }
 
@@ -86,10 +86,10 @@ impl HostRing {
 
 /// For each template, the hosts that restore or run a VM of it. Their caches have its data.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(in crate::cluster) struct TemplateHosts(OrdMap<TemplateName, HostRing>);
+pub(crate) struct TemplateHosts(OrdMap<TemplateName, HostRing>);
 
 impl TemplateHosts {
-    pub(in crate::cluster) fn update(&mut self, previous: Option<&Session>, session: &Session) {
+    pub(crate) fn update(&mut self, previous: Option<&Session>, session: &Session) {
         fn get_key(session: &Session) -> Option<(&TemplateName, &HostId)> {
             Some((&session.spec.template.as_ref()?.name, session.host()?))
         }

@@ -2,15 +2,18 @@
 //! exceed a host's capacity.
 
 mod choice;
+pub(crate) mod command;
+mod fields;
 mod health;
 mod index;
 mod retry;
 
 use sandplane_testpoint::is_bug_planted;
 
-pub(super) use self::choice::RebalancingBudget;
+pub(crate) use self::choice::RebalancingBudget;
 use self::choice::{HostSearch, is_compatible};
-pub(super) use self::index::{AvailableHosts, HostLoad, HostRing, TemplateHosts};
+pub(crate) use self::fields::{HostFields, SessionFields};
+pub(crate) use self::index::{AvailableHosts, HostLoad, HostRing, TemplateHosts};
 use super::session::{Placement, StartingVm};
 use super::transaction::Transaction;
 use super::{Host, Refusal, Session, StartFailure};
@@ -21,7 +24,7 @@ const MAX_PLACEMENT_COUNT: u32 = 4;
 
 impl Transaction<'_> {
     /// Assigns a new VM to `session`, under a new epoch.
-    pub(super) fn start_vm(
+    pub(crate) fn start_vm(
         &self,
         session: &mut Session,
         pinned_host: Option<HostId>,
@@ -54,7 +57,7 @@ impl Transaction<'_> {
 
     /// Retires the starting VM and assigns another. If no host is left, the session returns to its
     /// state before the create or resume. Either way the epoch rises.
-    pub(super) fn replace_starting_vm(&self, session: &mut Session, cause: &str) {
+    pub(crate) fn replace_starting_vm(&self, session: &mut Session, cause: &str) {
         let Some(mut vm) = self.abandon_starting_vm(session, cause) else { return };
         let (pinned, is_rollback) = (vm.pinned_host.as_ref(), vm.rollback_epoch.is_some());
         let (excluded, placement_count) = (&vm.refusing_hosts, vm.placement_count + 1);
@@ -70,7 +73,7 @@ impl Transaction<'_> {
     }
 
     /// Retires the starting VM, and records `cause` as the failure of its create or resume.
-    pub(super) fn abandon_starting_vm(
+    pub(crate) fn abandon_starting_vm(
         &self,
         session: &mut Session,
         cause: &str,

@@ -19,7 +19,7 @@ impl Transaction<'_> {
         is_rollback: bool,
         placement_count: u32,
     ) -> Option<&Host> {
-        let failed_hosts = &session.extension().version4.failed_hosts;
+        let failed_hosts = &session.extension().placement.failed_hosts;
         if pinned.is_some() || failed_hosts.is_empty() {
             return self.choose_host(session, pinned, excluded);
         }
@@ -62,8 +62,8 @@ impl Transaction<'_> {
 
     /// Returns whether the starting VM is a rollback on one of `failed_hosts`, which only precedes an
     /// unhealthy `rollback_retry_host` because it may have recovered.
-    pub(in crate::cluster) fn is_retrying_failed_host(&self, session: &Session) -> bool {
-        let failed_hosts = &session.extension().version4.failed_hosts;
+    pub(crate) fn is_retrying_failed_host(&self, session: &Session) -> bool {
+        let failed_hosts = &session.extension().placement.failed_hosts;
         let vm = session.starting.as_ref().filter(|vm| vm.pinned_host.is_none());
         vm.is_some_and(|vm| {
             vm.rollback_epoch.is_some()
@@ -78,7 +78,7 @@ impl Transaction<'_> {
     /// complete a restore.
     fn find_rollback_retry_host(&self, session: &Session) -> Option<&Host> {
         use HostHealth::{DiskFull, Healthy, WriteDenied};
-        let id = session.extension().version4.rollback_retry_host.as_ref()?;
+        let id = session.extension().placement.rollback_retry_host.as_ref()?;
         let host = self.choose_host(session, Some(id), &[]);
         host.filter(|host| matches!(host.health, Healthy | DiskFull | WriteDenied))
     }

@@ -88,7 +88,7 @@ fn base_of_an_adopted_vm_is_kept_although_a_newer_snapshot_was_found() {
 #[test]
 fn adopted_vm_of_a_damaged_template_is_rewritten() {
     let mut fixture = Fixture::with_template_session();
-    fixture.commit(Command::ReportTemplateDamage(parse_name("base")));
+    fixture.commit(CatalogCommand::ReportTemplateDamage(parse_name("base")));
     fixture.recover(Some(1));
     fixture.report_unassigned("a", 1, trace_vm(None, None));
     assert!(fixture.get_assignment("a").is_rewrite_required);
@@ -148,8 +148,8 @@ fn recovery_ends_only_when_each_host_with_a_lease_has_reported() {
     for host in ["a", "b"] {
         fixture.commit(fixture.create_registration(host));
     }
-    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
-    let finish = Command::Recover(RecoveryStep::Finish);
+    fixture.commit(RecoveryCommand::Recover(RecoveryStep::StartAdoption));
+    let finish = Command::Recovery(RecoveryCommand::Recover(RecoveryStep::Finish));
     fixture.degrade_lease("b", LeaseState::Expired);
     fixture.degrade_lease("a", LeaseState::Suspect);
     fixture.report_inventory("a", create_inventory(1, 1, false));
@@ -198,7 +198,7 @@ fn rollback_waits_for_a_vm_that_does_not_answer_while_its_host_has_a_lease() {
 fn host_is_drained_only_when_its_current_agent_has_no_unassigned_vm() {
     let mut fixture = Fixture::new();
     let (host, generation) = (parse_name("a"), Generation(0));
-    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    fixture.commit(HostCommand::SetDraining { host, generation, is_draining: true });
     let get_status = |it: &Fixture| (it.get_host("a").state(), it.get_host("a").vm_count());
     assert_eq!(get_status(&fixture), (HostState::Drained, 0));
     fixture.state.mark_restored();
@@ -232,11 +232,11 @@ fn confirming_the_loss_of_an_unreported_host_ends_the_adoption() {
     let mut fixture = Fixture::with_saved_session();
     fixture.begin_recovery(UNIX_MICROS);
     fixture.commit(fixture.create_registration("a"));
-    fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
+    fixture.commit(RecoveryCommand::Recover(RecoveryStep::StartAdoption));
     fixture.degrade_lease("a", LeaseState::Suspect);
-    fixture.assert_no_effect(Command::Recover(RecoveryStep::Finish)).unwrap_err();
-    fixture.commit(Command::ConfirmLost(parse_name("a"), fixture.get_host("a").incarnation()));
-    fixture.commit(Command::Recover(RecoveryStep::Finish));
+    fixture.assert_no_effect(RecoveryCommand::Recover(RecoveryStep::Finish)).unwrap_err();
+    fixture.commit(HostCommand::ConfirmLost(parse_name("a"), fixture.get_host("a").incarnation()));
+    fixture.commit(RecoveryCommand::Recover(RecoveryStep::Finish));
 }
 
 #[test]
@@ -254,7 +254,7 @@ fn vm_that_a_rollback_has_replaced_is_not_adopted() {
 fn rollback_of_a_recovered_session_waits_for_the_pending_verification() {
     let mut fixture = Fixture::with_saved_session();
     fixture.recover(Some(1));
-    fixture.commit(Command::RequestVerification(get_session_id()));
+    fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
     let refusal = fixture.assert_no_effect(create_rollback(UNIX_MICROS));
     assert_eq!(refusal, Err(Refusal::AwaitingVerification));
 }
@@ -293,7 +293,7 @@ fn vm_that_the_acceptance_of_an_older_vm_gave_up_is_not_used_by_the_next_restore
             RecoveryStep::ApplyHints(Vec::from_iter((!is_in_backup).then_some(hint))),
             RecoveryStep::StartAdoption,
         ] {
-            fixture.commit(Command::Recover(step));
+            fixture.commit(RecoveryCommand::Recover(step));
         }
         assert_eq!(fixture.report_unassigned("b", 2, WRITTEN), Some(Intent::Retire));
         for (host, vm) in [("a", 1), ("b", UNIX_MICROS + 10)] {

@@ -49,9 +49,9 @@ fn session_that_was_created_after_the_backup_keeps_its_metadata() {
 #[test]
 fn template_of_a_failed_create_is_not_that_of_the_recovered_session() {
     let mut fixture = Fixture::new();
-    fixture.commit(Command::AddTemplate(create_template(None)));
+    fixture.commit(CatalogCommand::AddTemplate(create_template(None)));
     let template = Some(parse_name("base"));
-    fixture.commit(Command::CreateSession(NewSession { template, ..create_request("s") }));
+    fixture.commit(SessionCommand::Create(NewSession { template, ..create_request("s") }, None));
     fixture.recover(Some(5));
     assert_eq!(fixture.get_session().spec().template, None);
 }
@@ -102,7 +102,10 @@ fn unreadable_manifest_is_recorded_and_completed_by_a_later_read() {
     fixture.recover_with(Some(SearchResult::Unreadable(listed)));
     assert_eq!(fixture.get_session().state(), SessionState::Dead);
 
-    let command = Command::RecordManifest(get_session_id(), manifest.clone().into());
+    let command = Command::Recovery(RecoveryCommand::RecordManifest(
+        get_session_id(),
+        manifest.clone().into(),
+    ));
     fixture.commit(command.clone());
     assert_eq!(fixture.assert_no_effect(command), Err(Refusal::StaleObservation));
     fixture.commit(fixture.create_verdict(Integrity::Intact));
@@ -129,11 +132,13 @@ fn failed_read_of_a_manifest_counts_unless_the_same_recovery_has_read_it() {
         let read = read_vm.and_then(|vm| find_manifest(create_manifest(vm)));
         for result in read.into_iter().chain([create_unreadable(unreadable_vm)]) {
             let sessions = vec![(get_session_id(), result)];
-            fixture
-                .commit(Command::Recover(RecoveryStep::RecordSearch { unix_millis: 0, sessions }));
+            fixture.commit(RecoveryCommand::Recover(RecoveryStep::RecordSearch {
+                unix_millis: 0,
+                sessions,
+            }));
         }
-        fixture.commit(Command::Recover(RecoveryStep::StartAdoption));
-        fixture.commit(Command::Recover(RecoveryStep::Finish));
+        fixture.commit(RecoveryCommand::Recover(RecoveryStep::StartAdoption));
+        fixture.commit(RecoveryCommand::Recover(RecoveryStep::Finish));
         assert_eq!(fixture.get_session().state(), expected_state, "{read_vm:?}, {unreadable_vm}");
     }
 }
@@ -143,7 +148,7 @@ fn snapshot_of_an_earlier_session_with_the_id_is_ignored() {
     let mut fixture = Fixture::new();
     fixture.recover(None);
     fixture.look_up_session();
-    fixture.commit(Command::CreateSession(create_request("s")));
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
     fixture.report("a", VmEvent::Restored);
     fixture.recover(Some(1));
     assert_eq!(fixture.get_session().saved_id(), None);
@@ -173,7 +178,7 @@ fn session_with_a_tombstone_stays_deleted() {
     assert_eq!((session.dead_reason(), session.saved()), (Some(DeadReason::Deleted), None));
     assert!(session.spec().metadata.is_empty());
     assert_eq!(fixture.report_unassigned("a", 1, WRITTEN), Some(Intent::Retire));
-    fixture.assert_no_effect(Command::Delete(get_session_id(), Some(Epoch(1)))).unwrap();
+    fixture.assert_no_effect(SessionCommand::Delete(get_session_id(), Some(Epoch(1)))).unwrap();
 
     let mut fixture = Fixture::with_template_session();
     let recover = || fixture.recover_with(Some(SearchResult::Deleted));
@@ -193,7 +198,7 @@ fn session_that_has_only_packs_can_be_deleted() {
     let mut fixture = Fixture::new();
     fixture.recover_with(Some(SearchResult::NoManifest));
     assert_eq!(fixture.get_session().dead_reason(), Some(DeadReason::HostLost));
-    fixture.commit(Command::Delete(get_session_id(), None));
+    fixture.commit(SessionCommand::Delete(get_session_id(), None));
     assert!(fixture.get_session().retention().unwrap().is_collectable(create_snapshot_id(1)));
 }
 
@@ -202,7 +207,7 @@ fn idle_timeout_is_the_later_of_the_backup_and_the_manifest() {
     let update_timeout = |fixture: &mut Fixture, seconds| {
         let generation = fixture.get_session().idle_timeout_generation();
         let (session, timeout) = (get_session_id(), Some(Duration::from_secs(seconds)));
-        fixture.commit(Command::UpdateIdleTimeout { session, generation, timeout });
+        fixture.commit(SessionCommand::UpdateIdleTimeout { session, generation, timeout });
     };
     // The timeouts that are set before the backup, and before the capture.
     for (backup_timeouts, capture_timeouts) in [(&[60][..], &[60, 90][..]), (&[60, 90], &[60])] {
@@ -219,10 +224,12 @@ fn idle_timeout_is_the_later_of_the_backup_and_the_manifest() {
 
 #[test]
 fn late_search_waits_for_an_older_adopted_vm_and_ends_with_the_acceptance() {
-    let create_command = |vm| Command::RecordLateSearch {
-        session: get_session_id(),
-        unix_millis: 0,
-        result: find_manifest(create_manifest(vm)).unwrap(),
+    let create_command = |vm| {
+        Command::Recovery(RecoveryCommand::RecordLateSearch {
+            session: get_session_id(),
+            unix_millis: 0,
+            result: find_manifest(create_manifest(vm)).unwrap(),
+        })
     };
     let mut fixture = Fixture::new();
     fixture.recover(Some(3));
@@ -261,7 +268,7 @@ fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() 
             manifest.found.snapshot.origin =
                 SnapshotOrigin::Session { session: session.clone(), id: create_id(vm) };
             let result = SearchResult::Manifest(manifest.into());
-            Command::RecordLateSearch { session, unix_millis: 0, result }
+            Command::Recovery(RecoveryCommand::RecordLateSearch { session, unix_millis: 0, result })
         };
         fixture.commit(create_command(5));
         assert_eq!(fixture.get_session().saved_id(), saved_vm.map(create_snapshot_id));
@@ -284,7 +291,11 @@ fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() 
 fn search_of_an_unconfirmed_store_supersedes_no_vm() {
     let mut fixture = Fixture::new();
     fixture.state.mark_restored();
-    fixture.commit(Command::BindStore(StoreId::FIRST, Default::default(), BindingBasis::Marker));
+    fixture.commit(StoreCommand::BindStore(
+        StoreId::FIRST,
+        Default::default(),
+        BindingBasis::Marker,
+    ));
     fixture.recover(Some(3));
     assert_eq!(fixture.report_unassigned("a", 1, VmContents::Disposable), Some(Intent::Retire));
     assert_eq!(fixture.report_unassigned("a", 2, WRITTEN), None);
@@ -295,7 +306,7 @@ fn search_of_an_unconfirmed_store_supersedes_no_vm() {
     assert_eq!(fixture.report_unassigned("a", 5, WRITTEN), None);
 
     fixture.state = postcard::from_bytes(&postcard::to_vec(&fixture.state).unwrap()).unwrap();
-    fixture.commit(Command::ConfirmStore(StoreId::FIRST));
+    fixture.commit(StoreCommand::ConfirmStore(StoreId::FIRST));
     assert_eq!(fixture.get_intent("a", 5), Some(Intent::Retire));
     assert!(matches!(fixture.report_unassigned("b", 6, WRITTEN), Some(Intent::Evict { .. })));
     for (host, vm) in [("a", 2), ("b", 4), ("a", 5)] {
@@ -307,14 +318,18 @@ fn search_of_an_unconfirmed_store_supersedes_no_vm() {
 fn host_with_a_deferred_retirement_is_not_drained() {
     let mut fixture = Fixture::new();
     fixture.state.mark_restored();
-    fixture.commit(Command::BindStore(StoreId::FIRST, Default::default(), BindingBasis::Marker));
+    fixture.commit(StoreCommand::BindStore(
+        StoreId::FIRST,
+        Default::default(),
+        BindingBasis::Marker,
+    ));
     fixture.recover(None);
     fixture.report_unassigned("a", 1, WRITTEN);
     fixture.report_unassigned("b", 2, WRITTEN);
     let (host, generation) = (parse_name("a"), fixture.get_host("a").generation());
-    fixture.commit(Command::SetDraining { host, generation, is_draining: true });
+    fixture.commit(HostCommand::SetDraining { host, generation, is_draining: true });
     assert_eq!(fixture.get_host("a").state(), HostState::Draining);
-    fixture.commit(Command::ConfirmStore(StoreId::FIRST));
+    fixture.commit(StoreCommand::ConfirmStore(StoreId::FIRST));
     fixture.report("a", VmEvent::Destroyed { was_found: true });
     assert_eq!(fixture.get_host("a").state(), HostState::Drained);
 }
@@ -323,13 +338,16 @@ fn host_with_a_deferred_retirement_is_not_drained() {
 fn unrecorded_capture_revives_a_session_of_a_lost_host_but_not_of_an_exited_vm() {
     for (has_exited, expected) in [(false, None), (true, Some(DeadReason::VmExited))] {
         let mut fixture = Fixture::with_active_session();
-        fixture.commit(Command::NoteUnrecordedCapture(get_session_id(), create_snapshot_id(1)));
+        fixture.commit(RecoveryCommand::NoteUnrecordedCapture(
+            get_session_id(),
+            create_snapshot_id(1),
+        ));
         match has_exited {
             true => fixture.report("a", VmEvent::Exited),
             false => fixture.degrade_lease("a", LeaseState::Lost),
         }
         let result = SearchResult::Manifest(create_manifest(1).into());
-        fixture.commit(Command::RecordLateSearch {
+        fixture.commit(RecoveryCommand::RecordLateSearch {
             session: get_session_id(),
             unix_millis: 0,
             result,
@@ -343,11 +361,14 @@ fn unrecorded_capture_is_recorded_with_the_reboots_of_its_vm() {
     for (reported_count, expected_count) in [(0, 2), (1, 2), (3, 3)] {
         let mut fixture = Fixture::with_active_session();
         fixture.report("a", VmEvent::Rebooted { count: reported_count });
-        fixture.commit(Command::NoteUnrecordedCapture(get_session_id(), create_snapshot_id(1)));
+        fixture.commit(RecoveryCommand::NoteUnrecordedCapture(
+            get_session_id(),
+            create_snapshot_id(1),
+        ));
         fixture.degrade_lease("a", LeaseState::Lost);
         let lineage = Some(SessionLineage { vm_reboot_count: 2, ..create_lineage(0) });
         let result = SearchResult::Manifest(FoundManifest { lineage, ..create_manifest(1) }.into());
-        fixture.commit(Command::RecordLateSearch {
+        fixture.commit(RecoveryCommand::RecordLateSearch {
             session: get_session_id(),
             unix_millis: 0,
             result,
@@ -380,7 +401,7 @@ fn found_capture_keeps_the_mark_of_its_parent_until_it_is_verified() {
             fixture.recover(Some(3));
         }
         if mark != Integrity::Intact {
-            fixture.commit(Command::RequestVerification(get_session_id()));
+            fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
         }
         if mark == Integrity::Corrupt {
             fixture.commit(fixture.create_verdict(mark));
@@ -388,7 +409,11 @@ fn found_capture_keeps_the_mark_of_its_parent_until_it_is_verified() {
         let (session, result) = (get_session_id(), find_manifest(create_manifest(5)).unwrap());
         match is_late {
             true => {
-                _ = fixture.commit(Command::RecordLateSearch { session, unix_millis: 0, result })
+                _ = fixture.commit(RecoveryCommand::RecordLateSearch {
+                    session,
+                    unix_millis: 0,
+                    result,
+                })
             }
             false => fixture.recover_with(Some(result)),
         }

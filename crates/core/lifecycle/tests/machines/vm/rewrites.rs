@@ -6,10 +6,10 @@ impl Agent {
     /// Returns an agent that has saved a checkpoint, and has started an incremental final upload.
     fn with_second_upload() -> Self {
         let mut agent = Self::with_running_vm();
-        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
         assert!(!agent.start_upload().is_rewrite);
         agent.record_upload(true);
-        agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
         agent.perform(Action::Freeze, Observation::Frozen);
         assert!(!agent.start_upload().is_rewrite);
         agent
@@ -41,7 +41,7 @@ impl Agent {
 fn required_rewrite_replaces_the_upload_in_flight_and_the_eviction_ends() {
     for (lacks_pages, expected) in [(false, SnapshotBasis::Full), (true, SnapshotBasis::Partial)] {
         let mut agent = Agent::with_second_upload();
-        agent.commit(Command::RequestVerification(get_session_id()));
+        agent.commit(IntegrityCommand::RequestVerification(get_session_id()));
         agent.restart_as_rewrite();
         assert_eq!(agent.record_upload(lacks_pages), expected);
         assert!(matches!(agent.next_action(), Action::Destroy(_)));
@@ -69,7 +69,7 @@ fn known_damage_requires_a_rewrite_until_a_full_snapshot_is_recorded() {
         "the session has no snapshot or template to verify"
     );
     for expected in [SnapshotBasis::Full, SnapshotBasis::Incremental] {
-        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
         let is_incremental = !agent.start_upload().is_rewrite;
         assert_eq!(agent.record_upload(is_incremental), expected);
     }
@@ -78,12 +78,12 @@ fn known_damage_requires_a_rewrite_until_a_full_snapshot_is_recorded() {
 #[test]
 fn upload_is_replaced_if_the_delayed_report_of_a_stopped_one_is_recorded() {
     let mut agent = Agent::with_running_vm();
-    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
     agent.start_upload();
     agent.observe(Observation::Uploaded(MANIFEST));
     let delayed_report = agent.machine.get_pending_report(&agent.view).unwrap();
     agent.observe(Observation::DamageFound);
-    agent.commit(Command::Evict(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.restart_as_rewrite();
     agent.commit(agent.cluster.wrap_report("a", delayed_report));
@@ -99,11 +99,11 @@ fn exited_vm_keeps_only_a_final_upload_when_a_rewrite_is_required() {
     for has_run in [false, true] {
         let mut agent = Agent::with_second_upload();
         if has_run {
-            agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+            agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
             agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
         }
         agent.observe(Observation::Exited);
-        agent.commit(Command::RequestVerification(get_session_id()));
+        agent.commit(IntegrityCommand::RequestVerification(get_session_id()));
         if has_run {
             agent.perform(Action::StopWork, Observation::WorkStopped);
             assert_eq!(agent.get_pending_event(), Some(VmEvent::Exited));
@@ -132,7 +132,7 @@ fn failed_uploads_back_off_and_only_missing_pages_cause_a_rewrite() {
 #[test]
 fn expired_lease_freezes_a_vm_during_its_capture() {
     let mut agent = Agent::with_running_vm();
-    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
     agent.start_upload();
     agent.advance_time(LEASE_DURATION);
     assert_eq!(agent.admit_request(1), Err(AdmissionError::NotServing));
@@ -206,7 +206,7 @@ fn saved_snapshot_does_not_become_final_once_it_is_suspect() {
     let mut agent = save_before_read_back();
     agent.end_read_back(true);
     let report = agent.machine.get_pending_report(&agent.view).unwrap();
-    agent.commit(Command::RequestVerification(get_session_id()));
+    agent.commit(IntegrityCommand::RequestVerification(get_session_id()));
     agent.commit(agent.cluster.wrap_report("a", report));
     agent.cluster.assert_state(SessionState::Evicting, 1);
 }
@@ -257,7 +257,7 @@ fn snapshot_of_an_earlier_agent_is_final_at_an_exit_unless_the_vm_has_run_since(
         agent.send_report();
         agent.start_upload();
         if has_run {
-            agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+            agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
             agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
         }
         agent.observe(Observation::UploadFailed);
@@ -303,7 +303,7 @@ fn checkpoints_of_a_frozen_vm_do_not_restart_its_read_back() {
     let mut agent = save_before_read_back();
     let plan = agent.machine.get_read_back_plan();
     for _ in 0..3 {
-        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
         assert_eq!(agent.next_action(), Action::Wait(None));
         agent.send_report();
         assert_eq!(agent.machine.assignment().unwrap().pending_checkpoint, None);
@@ -315,18 +315,17 @@ fn checkpoints_of_a_frozen_vm_do_not_restart_its_read_back() {
 fn checkpoints_of_a_drained_vm_neither_restart_a_read_back_nor_prevent_the_freeze() {
     let mut agent = Agent::with_running_vm();
     let save_checkpoint = |agent: &mut Agent| {
-        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
         agent.start_upload();
         agent.record_upload(true);
     };
     save_checkpoint(&mut agent);
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
-    let mut plan = None;
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     for _ in 0..3 {
-        plan = agent.machine.select_read_back_plan(plan.as_ref());
+        let plan = agent.get_running_read_back();
         save_checkpoint(&mut agent);
-        assert_eq!(agent.machine.select_read_back_plan(plan.as_ref()), plan);
+        assert_eq!(agent.get_running_read_back(), plan);
         agent.observe(Observation::ReadBackEnded(plan.clone().unwrap()));
     }
     assert_eq!(agent.next_action(), Action::Freeze);
@@ -337,11 +336,11 @@ fn return_does_not_wait_for_the_read_back_and_the_next_eviction_repeats_it() {
     let mut agent = Agent::with_second_upload();
     agent.end_read_back(false);
     agent.observe(Observation::Uploaded(MANIFEST));
-    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     assert_eq!(agent.machine.get_read_back_plan(), None);
     agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
     assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
-    agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+    agent.commit(SessionCommand::Evict(get_session_id(), Epoch(2)));
     agent.perform(Action::Freeze, Observation::Frozen);
     agent.end_read_back(false);
 }
@@ -351,13 +350,13 @@ fn upload_of_an_earlier_eviction_is_final_only_if_its_vm_has_exited() {
     for (is_rewrite, has_exited) in [(false, false), (true, false), (false, true)] {
         let mut agent = Agent::with_second_upload();
         if is_rewrite {
-            agent.commit(Command::RequestVerification(get_session_id()));
+            agent.commit(IntegrityCommand::RequestVerification(get_session_id()));
             agent.restart_as_rewrite();
         }
         agent.observe(Observation::Captured { is_incremental: !is_rewrite });
         agent.observe(Observation::Uploaded(MANIFEST));
-        agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
-        agent.commit(Command::Evict(get_session_id(), Epoch(2)));
+        agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
+        agent.commit(SessionCommand::Evict(get_session_id(), Epoch(2)));
         if has_exited {
             agent.observe(Observation::Exited);
             assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Exit));
@@ -378,7 +377,7 @@ fn upload_of_an_earlier_eviction_is_final_only_if_its_vm_has_exited() {
 #[test]
 fn checkpoint_does_not_wait_for_the_read_back_of_an_eviction() {
     let mut agent = Agent::with_second_upload();
-    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
     agent.observe(Observation::Uploaded(MANIFEST));
     assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Checkpoint));
     agent.send_report();
@@ -388,11 +387,11 @@ fn checkpoint_does_not_wait_for_the_read_back_of_an_eviction() {
 #[test]
 fn drained_vm_serves_until_its_parent_is_read_back() {
     let mut agent = Agent::with_running_vm();
-    agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+    agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
     agent.start_upload();
     agent.record_upload(true);
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     assert_eq!(agent.next_action(), Action::Wait(None));
     let ticket = agent.admit_request(1).unwrap();
     agent.machine.finish_request(&ticket, agent.view.now);
@@ -404,25 +403,25 @@ fn drained_vm_serves_until_its_parent_is_read_back() {
 fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
     let mut agent = save_before_read_back();
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     let mut plan = None;
     for epoch in 2..5 {
-        agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+        agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
         agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
         agent.send_report();
         agent.advance_time(Duration::from_secs(1));
         assert!(matches!(agent.next_action(), Action::Wait(_)));
         assert_eq!(agent.get_pending_event(), None);
         let started = plan.take();
-        plan = agent.machine.select_read_back_plan(started.as_ref());
+        plan = agent.get_running_read_back();
         assert!(started.is_none() || started == plan);
         let saved_id = agent.cluster.get_session().saved_id();
-        assert_eq!(plan.as_ref().unwrap().interrupted_upload, saved_id);
-        agent.commit(Command::Evict(get_session_id(), Epoch(epoch)));
+        assert_eq!(agent.machine.get_read_back_plan().unwrap().interrupted_upload, saved_id);
+        agent.commit(SessionCommand::Evict(get_session_id(), Epoch(epoch)));
         agent.perform(Action::Freeze, Observation::Frozen);
         assert_eq!(agent.machine.get_eviction_epoch(), Some(Epoch(1)));
     }
-    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
     agent.send_report();
     agent.end_read_back(false);
@@ -436,7 +435,7 @@ fn returns_to_a_draining_host_neither_await_nor_restart_the_read_back() {
 /// Drains the host of `agent`, which has an upload in flight, and reports its VM as unsavable.
 fn fail_captures(agent: &mut Agent) {
     let generation = agent.cluster.get_host("a").generation();
-    agent.commit(Command::SetDraining { host: parse_name("a"), generation, is_draining: true });
+    agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
     for count in 1..=3 {
         assert_eq!(agent.get_pending_event(), None);
         agent.observe(Observation::CaptureUnreadable);
@@ -476,7 +475,7 @@ fn unsavable_vm_is_kept_until_a_rollback_is_active() {
 #[test]
 fn resume_without_a_rollback_returns_to_an_unsavable_vm() {
     let mut agent = report_unsavable_vm();
-    agent.commit(Command::Resume(get_session_id(), ResumeOptions::default()));
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
     agent.admit_request(3).unwrap();
     assert_eq!(agent.cluster.get_session().rollback_count(), 0);
@@ -484,8 +483,10 @@ fn resume_without_a_rollback_returns_to_an_unsavable_vm() {
 
 #[test]
 fn any_resume_returns_to_an_unsavable_vm_whose_session_has_no_snapshot() {
-    for command in [Command::Resume(get_session_id(), ResumeOptions::default()), create_rollback(2)]
-    {
+    for command in [
+        Command::Session(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None)),
+        create_rollback(2),
+    ] {
         let mut agent = Agent::with_upload_in_flight();
         fail_captures(&mut agent);
         let dead_reason = agent.cluster.get_session().dead_reason();
@@ -501,7 +502,7 @@ fn any_resume_returns_to_an_unsavable_vm_whose_session_has_no_snapshot() {
 #[test]
 fn no_rollback_is_offered_to_a_suspect_snapshot() {
     let mut agent = Agent::with_second_upload();
-    agent.commit(Command::RequestVerification(get_session_id()));
+    agent.commit(IntegrityCommand::RequestVerification(get_session_id()));
     agent.restart_as_rewrite();
     let (session, event) = (get_session_id(), VmEvent::Unsavable);
     let report = VmReport { session, vm: VmId(1), epoch: Epoch(1), event };
@@ -537,7 +538,7 @@ fn unsavable_vm_is_saved_once_its_pages_are_readable_again() {
 fn upload_that_is_recorded_while_it_runs_is_stopped_before_the_next_action() {
     for intent in [Intent::Retire, Intent::Serve { is_confirmed: true }] {
         let mut agent = Agent::with_running_vm();
-        agent.commit(Command::Checkpoint(get_session_id(), Epoch(1)));
+        agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(1)));
         let UploadPlan { id, assignment, .. } = agent.start_upload();
         let origin = SnapshotOrigin::Session { session: get_session_id(), id };
         let saved = Some(SnapshotRef { origin, manifest: MANIFEST });

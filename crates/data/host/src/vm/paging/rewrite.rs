@@ -137,11 +137,13 @@ impl MissingPageSupply {
         self.unrepairable_pages.is_none()
     }
 
-    /// Adds the readable pages to `capture`, which was taken after this supply.
+    /// Adds the readable pages to `capture`, which was taken after this supply. A page that is not in
+    /// `still_unrepairable_pages`, as read after the capture, is read from the VM.
     pub(crate) fn complete_capture(
         self,
         engine: &SnapshotEngine,
         capture: Arc<dyn Capture>,
+        still_unrepairable_pages: &PageSets,
     ) -> (Arc<dyn Capture>, Rewrite) {
         let Self { readable_parts: mut parts, inherited_source: page_source, unrepairable_pages } =
             self;
@@ -149,7 +151,8 @@ impl MissingPageSupply {
             return (capture, Rewrite { page_source });
         }
         let mut info = capture.info().clone();
-        if let Some(lost_pages) = unrepairable_pages {
+        if let Some(pages) = unrepairable_pages {
+            let lost_pages = [0, 1].map(|index| &pages[index] & &still_unrepairable_pages[index]);
             let held_pages = subtract_pages(&std::mem::take(&mut info.clean_pages), &lost_pages);
             info.pages.iter_mut().zip(held_pages).for_each(|(captured, added)| *captured |= added);
         }

@@ -150,8 +150,10 @@ impl Roll<'_> {
             }
             Step::RunCommand { drain } => {
                 // An interrupted command may have left the host down.
-                let is_empty =
-                    |host: &Host| host.state != HostState::Draining && host.vm_count == 0;
+                let is_empty = |host: &Host| {
+                    host.state != HostState::Draining
+                        && host.vm_count + host.unconfirmed_vm_count == 0
+                };
                 let host = self.wait_for_host(id, drain, "the drain", is_empty).await?;
                 self.report(id, "running the command");
                 self.run_command(id).await?;

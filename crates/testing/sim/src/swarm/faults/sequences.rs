@@ -20,7 +20,7 @@ const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 16] = [
+const FAULT_SEQUENCES: [GenerateSequence; 17] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
@@ -35,6 +35,7 @@ const FAULT_SEQUENCES: [GenerateSequence; 16] = [
     |it, start| it.draw_latency_near_half_of_lease(start),
     |it, start| it.draw_persistent_corrupt_reads(start),
     |it, start| it.draw_verified_damage(start),
+    |it, start| it.draw_damage_after_lease_expiry(start),
     |it, start| it.draw_drain_of_silent_host(start),
     |it, start| it.draw_return_during_proposed_expiry(start),
 ];
@@ -297,6 +298,17 @@ impl Generator<'_> {
         vec![
             Fault { start, trigger, duration, kind: self.draw_object_damage() },
             create_fault(start + delay, duration, FaultKind::Verification),
+        ]
+    }
+
+    /// Packs are damaged while a host that is cut off holds their pages, and clients can roll back.
+    fn draw_damage_after_lease_expiry(&mut self, start: Duration) -> Vec<Fault> {
+        let lease_duration = self.config.timeouts.lease_duration;
+        let duration = self.rng.draw_millis(4000..=12_000);
+        let damage = FaultKind::DamagedObjects(ObjectClass::Packs, 0.3);
+        vec![
+            create_fault(start, lease_duration + duration, self.draw_host_partition()),
+            create_fault(start + lease_duration, duration, damage),
         ]
     }
 

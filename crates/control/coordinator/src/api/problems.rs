@@ -1,0 +1,120 @@
+//! What is wrong with the cluster. `fleet status` and the dashboard only show this list.
+
+use sandplane_lifecycle::{HostHealth, HostState};
+use sandplane_protocol::api::Host;
+use sandplane_protocol::inspection::{Overview, Problem, ReplicaStatus, Severity};
+
+const MAX_NAMED_HOST_COUNT: usize = 5;
+
+/// Returns the problems that the other fields of `overview` show, errors first.
+pub(super) fn list_problems(overview: &Overview) -> Vec<Problem> {
+    let mut problems = list_cluster_problems(overview);
+    problems.extend(list_host_problems(&overview.hosts));
+    problems.sort_by_key(|problem| problem.severity);
+    problems
+}
+
+fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
+    let count_replicas = |predicate: fn(&ReplicaStatus) -> bool| {
+        overview.replicas.iter().filter_map(|replica| replica.status).filter(predicate).count()
+    };
+    let mut problems = Vec::new();
+    let unready_count = overview.replicas.len() - count_replicas(|status| status.is_ready);
+    if !overview.has_quorum() {
+        problems.push(Problem::error(
+            "no_quorum",
+            "the coordinators have no quorum, and VMs freeze when their leases end; start the \
+             missing replicas, and check the disks and the network of those that are not ready",
+        ));
+    } else if unready_count > 0 {
+        problems.push(Problem::warning(
+            "replicas_unready",
+            format!("replicas that do not answer or are not ready: {unready_count}"),
+        ));
+    }
+    if overview.is_stale {
+        problems.push(Problem::warning(
+            "stale",
+            "the answering replica is not ready, so its counts may be outdated",
+        ));
+    }
+    if overview.is_log_lost {
+        problems.push(Problem::error(
+            "log_lost",
+            "the coordinators have lost committed commands, so session commands are refused and \
+             the counts are unreliable; restore a backup",
+        ));
+    }
+    if overview.is_recovering {
+        problems.push(Problem::error(
+            "recovering",
+            "the cluster is recovering from a backup, and session requests get 503 until that ends",
+        ));
+    }
+    if let count @ 1.. = count_replicas(|status| status.is_store_failing) {
+        problems.push(Problem::error(
+            "replica_store_failing",
+            format!("{count} replicas cannot use the object store; their logs give the cause"),
+        ));
+    }
+    if let count @ 1.. = overview.rollback_required_count {
+        problems.push(Problem::warning(
+            "rollback_required",
+            format!("sessions that need a rollback, unless their VMs return: {count}"),
+        ));
+    }
+    problems
+}
+
+fn list_host_problems(hosts: &[Host]) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    if !hosts.iter().any(is_live) {
+        let severity = if hosts.is_empty() { Severity::Warning } else { Severity::Error };
+        let message = "no host sends heartbeats, so no session can start or resume";
+        problems.push(Problem::new(severity, "no_live_host", message));
+    }
+    if let Some(names) = describe_hosts(hosts, is_unexpectedly_silent) {
+        problems.push(Problem::error(
+            "hosts_silent",
+            format!("no heartbeat from {names}; start their agents, or drain those that are gone"),
+        ));
+    }
+    for &health in HostHealth::ALL.iter().filter(|&&health| health != HostHealth::Healthy) {
+        let names = describe_hosts(hosts, |host| is_live(host) && host.health == health);
+        problems.extend(names.map(|names| describe_health(health, &names)));
+    }
+    problems
+}
+
+fn describe_health(health: HostHealth, names: &str) -> Problem {
+    let code = format!("hosts_{health}");
+    if health.is_store_fault() {
+        let cause = "the object store is unreachable or denies writes";
+        Problem::error(code, format!("{cause} on {names}: {health}"))
+    } else {
+        Problem::warning(code, format!("{health} on {names}"))
+    }
+}
+
+/// Returns whether `host` sends heartbeats. The health of the others is outdated.
+fn is_live(host: &Host) -> bool {
+    matches!(host.state, HostState::Ready | HostState::Draining | HostState::Drained)
+}
+
+/// A drained host may be off, as during a roll. The drain of a lost host acknowledges its loss.
+fn is_unexpectedly_silent(host: &Host) -> bool {
+    let may_be_off = host.is_draining && (host.vm_count == 0 || host.state == HostState::Lost);
+    !is_live(host) && !may_be_off
+}
+
+/// Returns the number of matching hosts and the first of their ids, unless there is none.
+fn describe_hosts(hosts: &[Host], predicate: impl Fn(&Host) -> bool) -> Option<String> {
+    let mut ids =
+        Vec::from_iter(hosts.iter().filter(|host| predicate(host)).map(|host| host.id.as_str()));
+    let count = ids.len();
+    if count > MAX_NAMED_HOST_COUNT {
+        ids.splice(MAX_NAMED_HOST_COUNT.., ["..."]);
+    }
+    let noun = if count == 1 { "host" } else { "hosts" };
+    (count > 0).then(|| format!("{count} {noun} ({})", ids.join(", ")))
+}

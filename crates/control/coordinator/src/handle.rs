@@ -1,0 +1,131 @@
+//! What every controller and handler needs of its replica.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future;
+use sandplane_consensus::{Replica, ReplicaConfig, StartError};
+use sandplane_lifecycle::{ClusterId, ClusterState, Command, HostId, Outcome, Refusal, Term};
+use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
+use sandplane_runtime::{Disk, Runtime};
+
+use crate::CoordinatorConfig;
+use crate::changes::Changes;
+use crate::state_machine::ReplicatedState;
+
+/// Reads the replicated state, commits commands to it, and follows its changes.
+pub(crate) struct ClusterHandle {
+    pub(crate) config: CoordinatorConfig,
+    pub(crate) runtime: Runtime,
+    pub(crate) replica: Replica<ReplicatedState>,
+    pub(crate) changes: Arc<Changes>,
+}
+
+impl ClusterHandle {
+    pub(crate) async fn start(
+        mut config: CoordinatorConfig,
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Self, StartError> {
+        let changes = Arc::new(Changes::new(&config.replica));
+        let (recorder, clock) = (changes.clone(), runtime.clone());
+        let on_apply = Box::new(move |applied| recorder.record(applied, &clock));
+        let replica_config =
+            ReplicaConfig { backup: config.replica.backup.take(), ..config.replica.clone() };
+        let replica = Replica::start(replica_config, runtime.clone(), disk, on_apply).await?;
+        Ok(Self { config, runtime, replica, changes })
+    }
+
+    /// Returns whether this replica believes that it leads.
+    pub(crate) fn is_leader(&self) -> bool {
+        self.replica.leader_term().is_some()
+    }
+
+    /// Calls `start_task` for each term that this replica leads, and drops the task when that term
+    /// ends. It never returns.
+    #[allow(
+        dead_code,
+        reason = "its first caller changes the order of tasks, so it follows the move"
+    )]
+    pub(crate) async fn run_while_leader<F: Future<Output = ()>>(
+        &self,
+        start_task: impl Fn(Term) -> F,
+    ) {
+        let mut term = Term::default();
+        loop {
+            term = self.replica.wait_for_leadership_after(term).await;
+            let deposition = pin!(self.replica.wait_for_leader_other_than(self.config.replica.id));
+            let reelection = pin!(self.replica.wait_for_leadership_after(term));
+            future::select(future::select(deposition, reelection), pin!(start_task(term))).await;
+        }
+    }
+
+    /// Returns the token of `host` that the primary node token yields.
+    pub(crate) fn derive_host_token(&self, host: &HostId) -> Option<Token> {
+        Some(self.config.replica.node_tokens.get_primary()?.derive_host_token(host))
+    }
+
+    /// Returns a client that authenticates with the token of `host`. No host receives a node token.
+    pub(crate) fn create_host_client(&self, host: &HostId) -> RpcClient {
+        RpcClient::new(self.runtime.clone(), TokenSet::from_iter(self.derive_host_token(host)))
+    }
+
+    /// Returns a client for the other replicas.
+    pub(crate) fn create_replica_client(&self) -> RpcClient {
+        RpcClient::new(self.runtime.clone(), self.config.replica.node_tokens.clone())
+    }
+
+    /// Reads the local state, which is committed but may be stale.
+    pub(crate) fn read<T>(&self, reader: impl FnOnce(&ClusterState) -> T) -> T {
+        self.replica.read(|state| reader(&state.0))
+    }
+
+    /// Reads a state that includes every command acknowledged before the call.
+    pub(crate) async fn read_linearizable<T>(
+        &self,
+        reader: impl FnOnce(&ClusterState) -> T,
+    ) -> Result<T, ApiError> {
+        self.replica.read_barrier().await?;
+        Ok(self.read(reader))
+    }
+
+    /// Commits `command`. After an error other than `overloaded` it may still be applied.
+    pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
+        match self.replica.propose(command.into()).await? {
+            Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
+            outcome => Ok(outcome),
+        }
+    }
+
+    /// Fails while the replica is catching up after its start. A request would wait for seconds,
+    /// and another replica can serve it.
+    pub(crate) fn check_caught_up(&self) -> Result<(), ApiError> {
+        if self.replica.has_caught_up() {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable.with_message(format_args!(
+            "replica {} has not caught up since its start, or has no quorum",
+            self.config.replica.id
+        )))
+    }
+
+    /// Returns the readiness that operators see. A stalled replica still renews leases, and a
+    /// recovering one commits.
+    pub(crate) fn can_commit(&self) -> bool {
+        self.replica.is_ready()
+            && !self.replica.is_stalled()
+            && self.read(|state| state.id().is_some())
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.replica.is_ready()
+            && self.read(|state| state.id().is_some() && state.recovery_phase().is_none())
+    }
+}
+
+pub(crate) fn get_cluster_id(state: &ClusterState) -> Result<&ClusterId, ApiError> {
+    state
+        .id()
+        .ok_or_else(|| ErrorCode::Unavailable.with_message("the cluster is not initialized yet"))
+}

@@ -1,0 +1,44 @@
+//! Templates.
+
+pub(crate) mod abandoned_uploads;
+pub(crate) mod command;
+mod fields;
+pub(crate) mod template_damage;
+
+use std::sync::Arc;
+
+use sandplane_encoding::Numbered;
+
+pub(crate) use self::fields::ClusterFields;
+use super::session::transitions::validate_size;
+use super::transaction::Transaction;
+use crate::{Refusal, SnapshotRef, TemplateName, VmSize};
+
+/// An immutable base image.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct Template {
+    /// The template's name.
+    #[tag(1, required)]
+    pub name: TemplateName,
+    /// The size of the VMs that start from it.
+    #[tag(2, required)]
+    pub size: VmSize,
+    /// Its contents.
+    #[tag(3, required)]
+    pub snapshot: SnapshotRef,
+}
+
+impl Transaction<'_> {
+    pub(crate) fn add_template(&mut self, template: Template) -> Result<(), Refusal> {
+        validate_size(template.size)?;
+        self.state.check_not_abandoned(&template)?;
+        match self.state.templates.get(&template.name) {
+            Some(existing) if **existing != template => {
+                return Err(Refusal::TemplateExists(template.name));
+            }
+            Some(_) => self.accepted.is_new = false,
+            None => drop(self.state.templates.insert(template.name.clone(), Arc::new(template))),
+        }
+        Ok(())
+    }
+}

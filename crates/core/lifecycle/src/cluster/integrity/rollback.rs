@@ -1,0 +1,70 @@
+//! Keeping the VM that a rollback gives up until the saved snapshot is known to be intact.
+//!
+//! That VM can hold the only intact copy of a saved page. So the host that restores its replacement
+//! first reads the whole snapshot from the store, and the activation waits for the coordinators' verdict
+//! on any report of damage.
+
+use crate::cluster::transaction::Transaction;
+use crate::{Integrity, Refusal, SavedSnapshot, Session};
+
+impl Session {
+    /// After a recovery, a host that is away can have a VM without a record.
+    fn may_have_former_vm(&self) -> bool {
+        self.activated.is_some() || self.is_unverified
+    }
+
+    /// Returns whether the host of its starting VM must verify the saved snapshot.
+    pub(crate) fn is_verified_rollback(&self) -> bool {
+        let epoch = self.starting.as_ref().and_then(|vm| vm.rollback_epoch);
+        epoch.is_some()
+            && epoch == self.extension().integrity.verified_rollback_epoch
+            && self.may_have_former_vm()
+    }
+
+    /// Returns whether its starting VM is restored, and is activated by the verdict on its snapshot.
+    pub fn is_rollback_waiting(&self) -> bool {
+        let waiting_vm = self.extension().integrity.waiting_vm;
+        self.starting.as_ref().is_some_and(|vm| Some(vm.placement.vm) == waiting_vm)
+    }
+}
+
+impl Transaction<'_> {
+    /// Refuses a rollback that gives up a VM while the saved snapshot may be damaged.
+    pub(crate) fn check_rollback_target(&self, session: &Session) -> Result<(), Refusal> {
+        let may_be_damaged =
+            session.saved().is_some_and(|saved| saved.integrity != Integrity::Intact)
+                || self.state.is_template_damage_unexamined(session);
+        if session.may_have_former_vm() && may_be_damaged && self.has_version4_rules() {
+            return Err(Refusal::AwaitingVerification);
+        }
+        Ok(())
+    }
+
+    /// Makes each host of the rollback that has just started verify the saved snapshot.
+    pub(crate) fn require_host_verification(&self, session: &mut Session) {
+        if session.may_have_former_vm() && self.state.has_version5_rules() {
+            session.extension_mut().integrity.verified_rollback_epoch =
+                session.starting.as_ref().and_then(|vm| vm.rollback_epoch);
+        }
+    }
+
+    /// Handles a restored VM whose activation [`Self::check_rollback_target`] refuses.
+    pub(crate) fn defer_activation(&self, session: &mut Session) {
+        let cause = "the saved snapshot may be damaged, so the rollback keeps the former VM";
+        if !self.state.has_version5_rules() {
+            let vm = self.abandon_starting_vm(session, cause);
+            // A retry on a host with corrupt reads would make the snapshot suspect again.
+            if let Some(vm) = vm.filter(|vm| !vm.refusing_hosts.is_empty()) {
+                session.extension_mut().placement.rollback_retry_host = Some(vm.placement.host);
+            }
+        } else if session.saved().is_some_and(SavedSnapshot::is_corrupt) {
+            self.abandon_starting_vm(session, cause);
+        } else {
+            if session.pending_verification().is_none() {
+                session.request_verification(self.index());
+            }
+            session.extension_mut().integrity.waiting_vm =
+                session.starting.as_ref().map(|vm| vm.placement.vm);
+        }
+    }
+}

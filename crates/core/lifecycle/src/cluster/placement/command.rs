@@ -1,0 +1,60 @@
+//! The commands on the health of hosts and the placement of restores.
+
+use sandplane_encoding::Numbered;
+
+use crate::cluster::command::SubjectCommand;
+use crate::cluster::transaction::Transaction;
+use crate::{ClusterState, EventCause, HostHealth, HostId, Incarnation, Refusal, SessionId, VmId};
+
+/// A command on the health of hosts and the placement of restores.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub enum PlacementCommand {
+    /// Records the leader's observation of a host. It affects only later placements.
+    #[tag(1)]
+    SetHostHealth {
+        /// The host.
+        #[tag(1, required)]
+        host: HostId,
+        /// The incarnation that was observed.
+        #[tag(2)]
+        incarnation: Incarnation,
+        /// The observation.
+        #[tag(3)]
+        health: HostHealth,
+    },
+    /// Moves a restore that no request pinned to another host.
+    #[tag(2)]
+    MoveRestore {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The VM that is expected to be starting.
+        #[tag(2)]
+        vm: VmId,
+        /// The hosts among which the new one is chosen.
+        #[tag(3)]
+        targets: Vec<HostId>,
+    },
+}
+
+impl PlacementCommand {
+    pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
+        match self {
+            Self::SetHostHealth { host, incarnation, health } => {
+                transaction.set_host_health(&host, incarnation, health)
+            }
+            Self::MoveRestore { session, vm, targets } => {
+                transaction.move_restore(&session, vm, &targets)
+            }
+        }
+    }
+}
+
+impl SubjectCommand for PlacementCommand {
+    fn get_cause(&self, _: &ClusterState) -> EventCause {
+        match self {
+            Self::MoveRestore { .. } => EventCause::RestoreMoved,
+            Self::SetHostHealth { .. } => EventCause::Other,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Deciding on the VMs that hosts have without an assignment.
+
+use std::sync::Arc;
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use crate::cluster::session::{Contact, Eviction, Placement};
+use crate::cluster::transaction::Transaction;
+use crate::{
+    ClusterState, DeadReason, Host, LeaseState, Refusal, RulesVersion, Session, SessionSpec,
+    VmContents, VmOrigin, VmSize,
+};
+
+impl Transaction<'_> {
+    /// Decides on a VM that is not in its session's record.
+    pub(crate) fn handle_unassigned_vm(
+        &mut self,
+        session: &mut Session,
+        reporter: Placement,
+        contents: &VmContents,
+    ) {
+        let is_known = session.unretired_placements().any(|placement| placement.vm == reporter.vm)
+            || session.placements().any(|placement| placement.is_same_vm(&reporter));
+        if is_known || session.has_epoch_alarm() {
+            return;
+        }
+        let is_other_session =
+            session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
+        // A VM runs only after every earlier VM of its session was retired.
+        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let last_rollback = session.extension().recovery.last_rollback;
+        let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm)
+            || last_rollback.is_some_and(|it| it.has_discarded_vm(reporter.vm))
+            // A late duplicate of its report must not adopt a VM that was saved and destroyed.
+            || session.extension().recovery.adopted_vm >= Some(reporter.vm);
+        let may_hold_writes = is_other_session || (session.is_unverified && !is_superseded);
+        if !may_hold_writes || *contents == VmContents::Disposable {
+            session.stop_awaiting_vm(&reporter);
+            // A former bucket can lack the hint of a rollback that has continued on this VM.
+            if self.state.get_unconfirmed_store_id().is_some()
+                && *contents != VmContents::Disposable
+            {
+                return;
+            }
+            // Except in a restore, a VM leaves the record only after its retirement.
+            record_coverage("forgotten_vm_retired");
+            if !self.has_version4_rules() || self.state.hosts[&reporter.host].can_add_retirement() {
+                session.retire(reporter, false);
+            }
+            return;
+        }
+        if *contents == VmContents::Unresponsive && !is_other_session {
+            return session.await_vm(reporter);
+        }
+        let is_leased = self.state.hosts[&reporter.host].lease().state < LeaseState::Expired;
+        if let Some(size) = contents.get_written_size()
+            && !is_other_session
+            && is_leased
+            && session.starting.is_none()
+        {
+            self.adopt_for_eviction(session, reporter, size, contents.get_origin());
+        }
+    }
+
+    /// Removes the activated VM's assignment. Its agent still follows that, so the VM stays frozen, and is
+    /// not reported as unassigned.
+    fn defer_retirement(&mut self, session: &mut Session) {
+        if let Some(vm) = session.activated.take() {
+            self.update_host(&vm.placement.host, |host| {
+                host.recovery.deferred_retirement_count += 1
+            });
+            session.extension_mut().recovery.deferred_retirements.push(vm.placement);
+            session.clear_deferred_drain();
+        }
+    }
+
+    /// Retires the VMs that newer ones have replaced before the store's confirmation.
+    pub(crate) fn apply_deferred_retirements(&mut self) {
+        let sessions = self.state.sessions.clone();
+        let sessions = sessions.list_after(None);
+        for session in
+            sessions.filter(|it| !it.extension().recovery.deferred_retirements.is_empty())
+        {
+            let mut session = Arc::unwrap_or_clone(session);
+            for vm in std::mem::take(&mut session.extension_mut().recovery.deferred_retirements) {
+                if !session.placements().any(|placement| placement.is_same_vm(&vm)) {
+                    session.retire(vm, false);
+                }
+            }
+            self.store_session(session);
+        }
+        for host in self.state.hosts.clone().values() {
+            if host.recovery.deferred_retirement_count > 0 {
+                self.update_host(&host.id, |host| host.recovery.deferred_retirement_count = 0);
+            }
+        }
+    }
+
+    /// Saves a VM of the lost cluster. It stays frozen unless a client accepts its state.
+    fn adopt_for_eviction(
+        &mut self,
+        session: &mut Session,
+        placement: Placement,
+        size: VmSize,
+        origin: Option<&VmOrigin>,
+    ) {
+        // Only the hints of a confirmed store show whether it supersedes the activated VM.
+        let is_store_confirmed = self.state.get_unconfirmed_store_id().is_none();
+        let lineage = origin.and_then(|origin| origin.lineage.as_ref());
+        let first_epoch = lineage.map(|lineage| lineage.first_epoch).unwrap_or_default();
+        // The VM of an earlier session with this id is not superseded, so it is saved first.
+        match session.activated.as_deref().filter(|vm| vm.placement.vm.0 < first_epoch.0) {
+            Some(vm) if vm.contact == Contact::Lost && is_store_confirmed => {
+                session.activated = None
+            }
+            Some(_) => return session.await_vm(placement),
+            None if is_store_confirmed => session.retire_activated_vm(),
+            None => self.defer_retirement(session),
+        }
+        record_coverage("vm_after_backup_adopted");
+        session.spec = Arc::new(SessionSpec { size, ..SessionSpec::clone(&session.spec) });
+        session.epoch = session.epoch.next();
+        session.set_activated_vm(placement.clone(), self.index(), None);
+        session.start_eviction(Eviction::Forced);
+        if self.state.rules_version < RulesVersion::Version4 {
+            return;
+        }
+        session.stop_awaiting_vm(&placement);
+        session.extension_mut().recovery.adopted_vm = Some(placement.vm);
+        let base = origin.and_then(|origin| origin.base.as_ref());
+        let template = base.filter(|base| base.snapshot_id().is_none());
+        self.apply_lineage(session, size, lineage, template);
+        self.learn_platform(session, &placement.host);
+        session.set_template_suspect(self.state.has_damaged_template(session));
+        if let Some(vm) = &mut session.activated
+            && origin.is_some()
+            && !is_bug_planted("r16_adoption_forgets_base")
+        {
+            vm.base = base.filter(|base| base.snapshot_id().is_some()).cloned();
+        }
+    }
+}
+
+impl Session {
+    /// Returns whether the activated VM is one of the lost cluster's.
+    pub(crate) fn has_adopted_vm(&self) -> bool {
+        let adopted_vm = self.extension().recovery.adopted_vm;
+        self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == adopted_vm)
+    }
+
+    fn await_vm(&mut self, placement: Placement) {
+        let awaited_vm = &mut self.extension_mut().recovery.awaited_vm;
+        if awaited_vm.as_ref().is_none_or(|awaited| awaited.vm <= placement.vm) {
+            *awaited_vm = Some(placement);
+        }
+    }
+
+    fn stop_awaiting_vm(&mut self, placement: &Placement) {
+        if self.extension().recovery.awaited_vm.as_ref().is_some_and(|it| it.is_same_vm(placement))
+        {
+            self.extension_mut().recovery.awaited_vm = None;
+        }
+    }
+}
+
+impl ClusterState {
+    /// Returns the `dead_reason` that clients see. The record of a recovered session with a damaged
+    /// snapshot does not show whether a host may still report a VM that revives it.
+    pub fn get_dead_reason(&self, session: &Session) -> Option<DeadReason> {
+        let reason = session.dead_reason()?;
+        if reason == DeadReason::VmUnsavable && self.is_activated_vm_lost(session) {
+            return Some(DeadReason::HostLost);
+        }
+        let may_have_vm = |host: &Host| {
+            // Hosts are never removed, so one that was drained for good must not count.
+            self.is_incarnation_before_restore(host.incarnation)
+                && (!host.is_draining || session.last_host.as_ref() == Some(&host.id))
+        };
+        // Only version 4 raises the eviction count. An earlier release's recovery keeps its answers (R24).
+        let is_damage_only_cause = reason == DeadReason::HostLost
+            && session.attempt.0 >= self.counter_floor
+            && session.saved.is_some()
+            && session.activated.is_none()
+            && self.check_vms_adopted(session).is_ok()
+            && !self.hosts().any(may_have_vm);
+        Some(if is_damage_only_cause { DeadReason::SnapshotCorrupt } else { reason })
+    }
+
+    /// Refuses the rollback of a recovered session while a host that holds a lease may have a newer
+    /// VM of it, which the rollback would give up.
+    pub(crate) fn check_vms_adopted(&self, session: &Session) -> Result<(), Refusal> {
+        if !session.is_unverified || self.rules_version < RulesVersion::Version4 {
+            return Ok(());
+        }
+        let awaited_host = session.extension().recovery.awaited_vm.as_ref().and_then(|vm| {
+            let host = self.get_host(&vm.host)?;
+            // A late report can name a VM that has been destroyed since.
+            let may_have_vm = host.incarnation == vm.incarnation && !host.has_only_assigned_vms();
+            (may_have_vm && host.lease().state < LeaseState::Expired).then_some(host)
+        });
+        match awaited_host.or_else(|| self.find_unreported_host()) {
+            Some(host) => Err(Refusal::AwaitingVm(host.id.clone())),
+            None => Ok(()),
+        }
+    }
+}

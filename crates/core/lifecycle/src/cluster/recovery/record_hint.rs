@@ -1,0 +1,185 @@
+//! The facts about a session that no manifest holds until its next capture: its idle timeout, and
+//! what its latest rollback has discarded. The object store keeps them for a restore from a backup.
+
+use std::time::Duration;
+
+use sandplane_testpoint::is_bug_planted;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::session::transitions::validate_idle_timeout;
+use crate::cluster::transaction::Transaction;
+use crate::{
+    ClusterState, Epoch, Generation, Incarnation, Session, SessionId, SnapshotId, SnapshotRef, VmId,
+};
+
+/// A completed rollback. It has discarded each VM below `vm` except `kept_vm`, and their captures after
+/// `snapshot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rollback {
+    /// The VM that it activated, or a bound between all earlier and all later VMs if it activated none.
+    vm: VmId,
+    snapshot: SnapshotId,
+    /// The adopted VM on which the session continued. A discarded VM can have a higher id.
+    kept_vm: Option<VmId>,
+}
+
+impl Rollback {
+    pub(crate) fn has_discarded_vm(self, vm: VmId) -> bool {
+        vm < self.vm && Some(vm) != self.kept_vm
+    }
+
+    fn has_discarded(self, capture: SnapshotId) -> bool {
+        capture > self.snapshot
+            && self.has_discarded_vm(capture.vm)
+            && !is_bug_planted("r14_discarded_capture_returns")
+    }
+}
+
+/// The copy of those facts in the object store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHint {
+    /// The session.
+    pub session: SessionId,
+    /// Tells sessions with the same id apart.
+    first_epoch: Epoch,
+    idle_timeout_version: Generation,
+    idle_timeout: Option<Duration>,
+    last_rollback: Option<Rollback>,
+}
+
+impl RecordHint {
+    /// Returns whether the session's latest rollback has discarded `capture`.
+    pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
+        self.last_rollback.is_some_and(|it| it.has_discarded(capture))
+    }
+
+    /// Returns whether it has the rollback of `other`, or a later one of the same session.
+    pub fn has_rollback_of(&self, other: &Self) -> bool {
+        self.first_epoch == other.first_epoch && self.last_rollback >= other.last_rollback
+    }
+
+    /// Takes each part of `other` that is later, unless that is the hint of another session.
+    pub fn merge_hint(&mut self, other: &Self) {
+        if other.first_epoch != self.first_epoch {
+            return;
+        }
+        self.last_rollback = self.last_rollback.max(other.last_rollback);
+        if self.idle_timeout_version < other.idle_timeout_version
+            && validate_idle_timeout(other.idle_timeout).is_ok()
+        {
+            self.idle_timeout_version = other.idle_timeout_version;
+            self.idle_timeout = other.idle_timeout;
+        }
+    }
+
+    /// Like [`Self::merge_hint`], but becomes `other` if that is a later hint of another session.
+    pub fn merge_or_replace_hint(&mut self, other: &Self) {
+        let get_latest_epoch =
+            |hint: &Self| hint.last_rollback.map_or(0, |it| it.vm.0).max(hint.first_epoch.0);
+        if other.first_epoch != self.first_epoch && get_latest_epoch(other) > get_latest_epoch(self)
+        {
+            self.clone_from(other);
+        }
+        self.merge_hint(other);
+    }
+}
+
+impl Session {
+    /// Returns the value that its hint in the store should have.
+    pub fn to_record_hint(&self) -> RecordHint {
+        let extension = self.extension();
+        RecordHint {
+            session: self.id.clone(),
+            first_epoch: self.first_epoch,
+            idle_timeout_version: extension.idle_timeout_version,
+            idle_timeout: self.idle_timeout,
+            last_rollback: extension.recovery.last_rollback,
+        }
+    }
+
+    /// Returns whether its latest rollback started its VM, which has not been reported as serving since.
+    /// That report shows that the store has the rollback.
+    pub fn is_rollback_unconfirmed(&self) -> bool {
+        let rollback = self.extension().recovery.last_rollback.filter(|_| !self.is_unverified);
+        rollback.zip(self.activated.as_ref()).is_some_and(|(rollback, vm)| {
+            rollback.kept_vm.is_none()
+                && rollback.vm == vm.placement.vm
+                && vm.confirmed_epoch.0 < rollback.vm.0
+        })
+    }
+
+    /// Returns its hint if its latest rollback is unconfirmed, or continued on the adopted VM `vm`.
+    pub(crate) fn get_rollback_hint(&self, vm: VmId) -> Option<Box<RecordHint>> {
+        let rollback = self.extension().recovery.last_rollback?;
+        (rollback.kept_vm == Some(vm) || self.is_rollback_unconfirmed())
+            .then(|| self.to_record_hint().into())
+    }
+
+    /// Returns whether its latest rollback has discarded `capture`.
+    pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
+        self.extension().recovery.last_rollback.is_some_and(|it| it.has_discarded(capture))
+    }
+
+    /// Returns whether it has an update or a rollback that `previous` lacks. A recovery finds both in the
+    /// store or in a VM, and so does not count.
+    pub(crate) fn has_later_hint_than(&self, previous: &Self) -> bool {
+        let (current, earlier) = (self.extension(), previous.extension());
+        let is_updated = current.idle_timeout_version > earlier.idle_timeout_version
+            && current.idle_timeout_generation.follows(earlier.idle_timeout_generation);
+        is_updated
+            || (current.recovery.last_rollback > earlier.recovery.last_rollback
+                && !self.is_unverified)
+    }
+
+    /// Records that `vm` has been activated from the saved snapshot by a rollback.
+    pub(crate) fn record_rollback(&mut self, vm: VmId) {
+        self.extension_mut().recovery.last_rollback =
+            self.saved_id().map(|snapshot| Rollback { vm, snapshot, kept_vm: None });
+    }
+
+    /// Records that a rollback continues on the activated VM, which was adopted after a restore.
+    pub(crate) fn record_rollback_to_adopted_vm(&mut self) {
+        let Some(vm) = &self.activated else { return };
+        // The captures of an earlier session with this id are kept.
+        let first_id =
+            SnapshotId { vm: VmId(self.first_epoch.0), incarnation: Incarnation(0), sequence: 0 };
+        // The search can have missed the VM's base.
+        let base_id = vm.base.as_ref().and_then(SnapshotRef::snapshot_id);
+        let snapshot = self.saved_id().max(base_id).map_or(first_id, |id| id.max(first_id));
+        let kept_vm = Some(vm.placement.vm);
+        self.extension_mut().recovery.last_rollback =
+            Some(Rollback { vm: VmId(self.epoch.0), snapshot, kept_vm });
+    }
+}
+
+impl ClusterState {
+    /// Applies each part of the hint about `session` that is later than the backup, its manifest and its
+    /// VM. The hint of another session with that id is kept while a host may report that session's VM.
+    pub(crate) fn apply_record_hint(&mut self, session: &mut Session) {
+        let hints = &mut self.recovery.unapplied_hints;
+        let Some(hint) = hints.get(&session.id).filter(|_| session.exists()) else { return };
+        if session.is_unverified && session.deleted_at_epoch.is_none() {
+            if session.first_epoch != hint.first_epoch {
+                return;
+            }
+            let mut merged = session.to_record_hint();
+            merged.merge_hint(hint);
+            session.idle_timeout = merged.idle_timeout;
+            let extension = session.extension_mut();
+            extension.idle_timeout_version = merged.idle_timeout_version;
+            extension.recovery.last_rollback = merged.last_rollback;
+        }
+        hints.remove(&session.id);
+    }
+}
+
+impl Transaction<'_> {
+    /// Applies `hint` now, or once the record of its session is rebuilt from a VM or a later search.
+    pub(crate) fn add_record_hint(&mut self, hint: RecordHint) {
+        let session = self.state.copy_record(&hint.session);
+        self.state.recovery.unapplied_hints.insert(hint.session.clone(), hint);
+        if let Some(session) = session {
+            self.store_session(session);
+        }
+    }
+}

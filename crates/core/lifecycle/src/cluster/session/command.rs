@@ -1,0 +1,191 @@
+//! The commands on sessions and their records.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sandplane_encoding::Numbered;
+
+use crate::cluster::command::SubjectCommand;
+use crate::cluster::transaction::Transaction;
+use crate::{
+    ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase, Refusal,
+    ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+};
+
+/// A command on sessions and their records.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub enum SessionCommand {
+    /// Creates a session and starts its first VM. The index is that of the latest removal of records
+    /// before a lookup that found no tombstone of the id.
+    #[tag(1)]
+    Create(NewSession, Option<LogIndex>),
+    /// Makes a session active. Coordinators set no fence before format version 4.
+    #[tag(2)]
+    Resume(SessionId, ResumeOptions, Option<ResumeFence>),
+    /// Starts a forced eviction.
+    #[tag(3)]
+    Evict(SessionId, Epoch),
+    /// [`Self::Evict`] on behalf of a resume that waits for a drain, which the history shows as the
+    /// drain's.
+    #[tag(4)]
+    ForceDrainEviction(SessionId, Epoch),
+    /// Requests a snapshot of a running VM.
+    #[tag(5)]
+    Checkpoint(SessionId, Epoch),
+    /// Sets a session's idle timeout. Counts as activity.
+    #[tag(6)]
+    UpdateIdleTimeout {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its idle timeout.
+        #[tag(2)]
+        generation: Generation,
+        /// The new value; `None` selects the cluster's.
+        #[tag(3)]
+        timeout: Option<Duration>,
+    },
+    /// Ends a session for good.
+    #[tag(7)]
+    Delete(SessionId, Option<Epoch>),
+    /// Approves the deletion of the objects that are unreachable from the examined state.
+    #[tag(8)]
+    ApproveCollection {
+        /// The examined session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// Its epoch when it was examined.
+        #[tag(2)]
+        epoch: Epoch,
+        /// Its saved snapshot when it was examined.
+        #[tag(3)]
+        saved: Option<SnapshotId>,
+    },
+    /// Advances the retention clock to the given time, and starts the retention of removable records.
+    #[tag(9)]
+    ScheduleRemovals(Vec<SessionId>, Duration),
+    /// Removes the records of failed creates, and of deleted sessions whose tombstones are stored.
+    #[tag(10)]
+    RemoveRecords(Vec<SessionId>),
+    /// Creates the record of a session that a host or the store knows, unless it has one.
+    #[tag(11)]
+    RecordLookup {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// Log index of the latest removal of records before the lookup began.
+        #[tag(2)]
+        removal_index: LogIndex,
+        /// Whether the store has its tombstone.
+        #[tag(3)]
+        has_tombstone: bool,
+    },
+}
+
+impl SessionCommand {
+    pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
+        match self {
+            Self::Create(request, lookup_index) => {
+                transaction.create_session(request, lookup_index)
+            }
+            Self::Resume(id, options, fence) => transaction.resume(&id, options, fence),
+            Self::Evict(id, epoch) | Self::ForceDrainEviction(id, epoch) => {
+                transaction.evict(&id, epoch)
+            }
+            Self::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
+            Self::UpdateIdleTimeout { session, generation, timeout } => {
+                transaction.set_idle_timeout(&session, Some(generation), timeout)
+            }
+            Self::Delete(id, epoch) => transaction.delete(&id, epoch),
+            Self::ApproveCollection { session, epoch, saved } => {
+                transaction.state.approve_collection(&session, epoch, saved)
+            }
+            Self::ScheduleRemovals(ids, time) => {
+                transaction.schedule_removals(&ids, time);
+                Ok(())
+            }
+            Self::RemoveRecords(ids) => {
+                transaction.remove_records(&ids);
+                Ok(())
+            }
+            Self::RecordLookup { session, removal_index, has_tombstone } => {
+                transaction.record_lookup(session, removal_index, has_tombstone)
+            }
+        }
+    }
+}
+
+impl SubjectCommand for SessionCommand {
+    fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
+        matches!(self, Self::RecordLookup { .. }) && phase != RecoveryPhase::Restored
+    }
+
+    fn get_cause(&self, state: &ClusterState) -> EventCause {
+        match self {
+            Self::Create(..) => EventCause::Create,
+            // The log of an earlier release replays to the history that the release showed.
+            Self::Resume(id, options, _)
+                if options.allow_rollback
+                    && (state.rules_version < RulesVersion::Version4
+                        || state
+                            .get_session(id)
+                            .is_some_and(|session| session.is_rollback_required())) =>
+            {
+                EventCause::Rollback
+            }
+            Self::Resume(..) => EventCause::Resume,
+            Self::Evict(..) => EventCause::Evict,
+            Self::ForceDrainEviction(..) => EventCause::Drain,
+            Self::Checkpoint(..) => EventCause::Checkpoint,
+            Self::Delete(..) => EventCause::Delete,
+            Self::ApproveCollection { .. } => EventCause::Collection,
+            _ => EventCause::Other,
+        }
+    }
+
+    fn get_session_id(&self) -> Option<&SessionId> {
+        match self {
+            Self::Resume(id, ..)
+            | Self::Evict(id, _)
+            | Self::ForceDrainEviction(id, _)
+            | Self::Checkpoint(id, _)
+            | Self::Delete(id, _)
+            | Self::ApproveCollection { session: id, .. } => Some(id),
+            _ => None,
+        }
+    }
+}
+
+/// Parameters of [`SessionCommand::Create`].
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct NewSession {
+    /// The session's id.
+    #[tag(1, required)]
+    pub id: SessionId,
+    /// Its base image.
+    #[tag(2)]
+    pub template: Option<TemplateName>,
+    /// Its memory size, if not the template's or the default.
+    #[tag(3)]
+    pub memory_bytes: Option<u64>,
+    /// Its disk size, if not the template's or the default.
+    #[tag(4)]
+    pub disk_bytes: Option<u64>,
+    /// The client's labels.
+    #[tag(5)]
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// Parameters of [`SessionCommand::Resume`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct ResumeOptions {
+    /// Accepts the loss of unsaved writes, if `epoch` is the current one.
+    #[tag(1)]
+    pub allow_rollback: bool,
+    /// The expected epoch.
+    #[tag(2)]
+    pub epoch: Option<Epoch>,
+    /// The only host on which a new VM may start.
+    #[tag(3)]
+    pub host: Option<HostId>,
+}

@@ -1,0 +1,251 @@
+//! The map of session records.
+//!
+//! Most sessions have no VM, or one that just serves. Such a record is kept as one encoded allocation,
+//! which takes less than half of the memory, and is decoded for each access. See `journal/replica-memory.md`.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use sandplane_encoding::{Numbered, decode};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::ActivatedVm;
+use super::fields::SessionExtension;
+use crate::{
+    Attempt, Epoch, HostId, Integrity, LogIndex, ManifestDigest, SavedSnapshot, Session, SessionId,
+    SessionSpec, SnapshotId, SnapshotOrigin, SnapshotRef, StartFailure,
+};
+
+/// Holds the encoding of a typical record without growing.
+const ENCODING_CAPACITY: usize = 256;
+
+/// Every session's record, in ascending order of id. A clone takes constant time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SessionRecords(OrdMap<SessionId, Record>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Record {
+    Decoded(Arc<Session>),
+    Encoded(Arc<SessionSpec>, EncodedBytes),
+}
+
+/// A record in an image of the state.
+#[derive(Numbered)]
+pub(crate) enum StoredRecord {
+    #[tag(1)]
+    Decoded(Arc<Session>),
+    /// A session that is in no index. Its bytes are copied to and from the snapshot.
+    #[tag(2)]
+    Unindexed(SessionId, Arc<SessionSpec>, EncodedBytes),
+}
+
+/// The encoding of whether the session is in no index, and then that of [`EncodedFields`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct EncodedBytes(Arc<[u8]>);
+
+impl Serialize for EncodedBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        decode::<(bool, EncodedFields)>(bytes).map_err(de::Error::custom)?;
+        Ok(Self(bytes.into()))
+    }
+}
+
+/// A session, except for its id, its spec, and its starting and retired VMs.
+#[derive(Numbered)]
+struct EncodedFields {
+    #[tag(1)]
+    epoch: Epoch,
+    #[tag(2)]
+    attempt: Attempt,
+    #[tag(3)]
+    idle_timeout: Option<Duration>,
+    #[tag(4)]
+    saved: Option<EncodedSnapshot>,
+    #[tag(5)]
+    last_host: Option<HostId>,
+    #[tag(6)]
+    was_activated: bool,
+    #[tag(7)]
+    has_lost_vm: bool,
+    #[tag(8)]
+    deleted_at_epoch: Option<Epoch>,
+    #[tag(9)]
+    rollback_count: u64,
+    #[tag(10)]
+    start_failure: Option<Box<StartFailure>>,
+    #[tag(11)]
+    alarm_epoch: Option<Epoch>,
+    #[tag(12)]
+    is_unverified: bool,
+    #[tag(13)]
+    first_epoch: Epoch,
+    #[tag(14)]
+    activated: Option<Box<ActivatedVm>>,
+    #[tag(15)]
+    extension: Option<Arc<SessionExtension>>,
+}
+
+/// A session's own [`SavedSnapshot`], whose origin follows from its id.
+#[derive(PartialEq, Numbered)]
+struct EncodedSnapshot {
+    #[tag(1, required)]
+    id: SnapshotId,
+    #[tag(2, required)]
+    manifest: ManifestDigest,
+    #[tag(3)]
+    unix_millis: i64,
+    #[tag(4)]
+    covered_index: LogIndex,
+    #[tag(5)]
+    integrity: Integrity,
+}
+
+impl Record {
+    fn new(session: Session) -> Self {
+        let get_own_origin = |id| SnapshotOrigin::Session { session: session.id.clone(), id };
+        let is_settled = match session.activated {
+            Some(_) => session.is_binding_confirmed(),
+            None => session.starting.is_none(),
+        };
+        if !is_settled
+            || !session.retired.is_empty()
+            || session.saved().is_some_and(|it| it.snapshot.origin != get_own_origin(it.id))
+        {
+            return Self::Decoded(Arc::new(session));
+        }
+        let is_unindexed = session.is_unindexed();
+        let fields = EncodedFields {
+            epoch: session.epoch,
+            attempt: session.attempt,
+            idle_timeout: session.idle_timeout,
+            saved: session.saved.map(|saved| {
+                let SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity } =
+                    Arc::unwrap_or_clone(saved);
+                let manifest = snapshot.manifest;
+                EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity }
+            }),
+            last_host: session.last_host,
+            was_activated: session.was_activated,
+            has_lost_vm: session.has_lost_vm,
+            deleted_at_epoch: session.deleted_at_epoch,
+            rollback_count: session.rollback_count,
+            start_failure: session.start_failure,
+            alarm_epoch: session.alarm_epoch,
+            is_unverified: session.is_unverified,
+            first_epoch: session.first_epoch,
+            activated: session.activated,
+            extension: session.extension,
+        };
+        let mut bytes = Vec::with_capacity(ENCODING_CAPACITY);
+        postcard::to_extend(&(is_unindexed, fields), &mut bytes)
+            .expect("the fields have infallible serializers");
+        Self::Encoded(session.spec, EncodedBytes(bytes.into()))
+    }
+
+    fn to_stored(&self, id: &SessionId) -> StoredRecord {
+        match self {
+            Self::Encoded(spec, bytes) if bytes.0.first() == Some(&1) => {
+                StoredRecord::Unindexed(id.clone(), spec.clone(), bytes.clone())
+            }
+            _ => StoredRecord::Decoded(self.decode(id)),
+        }
+    }
+
+    fn decode(&self, id: &SessionId) -> Arc<Session> {
+        let (spec, bytes) = match self {
+            Self::Decoded(session) => return session.clone(),
+            Self::Encoded(spec, bytes) => (spec, bytes),
+        };
+        let (_, fields): (bool, EncodedFields) =
+            decode(&bytes.0).expect("the bytes were encoded or checked by this process");
+        let saved = fields.saved.map(|saved| {
+            let origin = SnapshotOrigin::Session { session: id.clone(), id: saved.id };
+            let EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity } = saved;
+            let snapshot = SnapshotRef { origin, manifest };
+            Arc::new(SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity })
+        });
+        Arc::new(Session {
+            id: id.clone(),
+            spec: spec.clone(),
+            epoch: fields.epoch,
+            attempt: fields.attempt,
+            idle_timeout: fields.idle_timeout,
+            saved,
+            starting: None,
+            activated: fields.activated,
+            retired: Vec::new(),
+            last_host: fields.last_host,
+            was_activated: fields.was_activated,
+            has_lost_vm: fields.has_lost_vm,
+            deleted_at_epoch: fields.deleted_at_epoch,
+            rollback_count: fields.rollback_count,
+            start_failure: fields.start_failure,
+            alarm_epoch: fields.alarm_epoch,
+            is_unverified: fields.is_unverified,
+            first_epoch: fields.first_epoch,
+            extension: fields.extension,
+        })
+    }
+}
+
+impl SessionRecords {
+    pub(crate) fn get(&self, id: &SessionId) -> Option<Arc<Session>> {
+        self.0.get_key_value(id).map(|(id, record)| record.decode(id))
+    }
+
+    pub(crate) fn insert(&mut self, session: Session) {
+        self.0.insert(session.id.clone(), Record::new(session));
+    }
+
+    pub(crate) fn insert_encoded(
+        &mut self,
+        id: SessionId,
+        spec: Arc<SessionSpec>,
+        bytes: EncodedBytes,
+    ) {
+        self.0.insert(id, Record::Encoded(spec, bytes));
+    }
+
+    pub(crate) fn remove(&mut self, id: &SessionId) {
+        self.0.remove(id);
+    }
+
+    pub(crate) fn contains(&self, id: &SessionId) -> bool {
+        self.0.contains_key(id)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = &SessionId> {
+        self.0.keys()
+    }
+
+    /// Like [`Self::list_after`], in the stored form.
+    pub(crate) fn list_stored_after(
+        &self,
+        cursor: Option<SessionId>,
+    ) -> impl Iterator<Item = (&SessionId, StoredRecord)> {
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        self.0.range((start, Bound::Unbounded)).map(|(id, record)| (id, record.to_stored(id)))
+    }
+
+    /// Returns the records after `cursor`, or all.
+    pub(crate) fn list_after(
+        &self,
+        cursor: Option<SessionId>,
+    ) -> impl Iterator<Item = Arc<Session>> + use<'_> {
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        self.0.range((start, Bound::Unbounded)).map(|(id, record)| record.decode(id))
+    }
+}

@@ -1,0 +1,203 @@
+//! Clients' commands on sessions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sandplane_testpoint::is_bug_planted;
+
+use super::{Contact, Eviction};
+use crate::cluster::transaction::Transaction;
+use crate::{
+    Attempt, Epoch, Generation, LogIndex, NewSession, Refusal, RulesVersion, Session, SessionId,
+    SessionSpec, SessionState, Timeouts, VmSize,
+};
+
+impl Transaction<'_> {
+    pub(crate) fn create_session(
+        &mut self,
+        request: NewSession,
+        lookup_index: Option<LogIndex>,
+    ) -> Result<(), Refusal> {
+        let id = request.id.clone();
+        self.state.check_lookup(&id, lookup_index)?;
+        let record = self.state.copy_record(&id);
+        if let Some(deleted) = record.as_ref().filter(|session| session.deleted_at_epoch.is_some())
+        {
+            return deleted.check_not_dead();
+        }
+        let spec = self.resolve_spec(request)?;
+        let mut session = match record {
+            Some(existing) if existing.exists() => {
+                if *existing.spec != spec {
+                    return Err(Refusal::SessionExists(id));
+                }
+                self.accepted.is_new = false;
+                return Ok(());
+            }
+            Some(mut failed) => {
+                if self.state.rules_version >= RulesVersion::Version4 {
+                    failed.reset_idle_timeout();
+                }
+                Session { spec: Arc::new(spec), ..failed }
+            }
+            None => Session::new(
+                id,
+                spec,
+                self.state.counter_floor.max(self.state.removals.max_epoch.0),
+            ),
+        };
+        if self.state.rules_version >= RulesVersion::Version4 {
+            // The lost cluster of a restore may have had a session with this id.
+            session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
+        }
+        self.start_vm(&mut session, None, None)?;
+        session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
+        self.store_session(session);
+        Ok(())
+    }
+
+    fn resolve_spec(&self, request: NewSession) -> Result<SessionSpec, Refusal> {
+        let find_template =
+            |name| self.state.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
+        let template = request.template.map(find_template).transpose()?;
+        let default_size = template.as_ref().map_or(VmSize::DEFAULT, |template| template.size);
+        let size = VmSize {
+            memory_bytes: request.memory_bytes.unwrap_or(default_size.memory_bytes),
+            disk_bytes: request.disk_bytes.unwrap_or(default_size.disk_bytes),
+        };
+        validate_size(size)?;
+        if let Some(template) = template.as_ref().filter(|template| template.size != size) {
+            return Err(Refusal::InvalidSize(format!(
+                "template {} requires memory_bytes {} and disk_bytes {}",
+                template.name, template.size.memory_bytes, template.size.disk_bytes
+            )));
+        }
+        Ok(SessionSpec { size, template, metadata: request.metadata })
+    }
+
+    pub(crate) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
+        self.update_session(id, |_, session| {
+            if has_leased_vm(session, epoch)? {
+                session.start_eviction(Eviction::Forced);
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn checkpoint(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            if has_leased_vm(session, epoch)?
+                && !session.is_unverified
+                && let Some(vm) = &mut session.activated
+            {
+                vm.pending_checkpoint = Some(transaction.index());
+            } else if session.is_rollback_required() {
+                return Err(Refusal::RollbackRequired(session.epoch));
+            } else if let Some(saved) = &mut session.saved {
+                Arc::make_mut(saved).covered_index = transaction.index();
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn set_idle_timeout(
+        &mut self,
+        id: &SessionId,
+        generation: Option<Generation>,
+        timeout: Option<Duration>,
+    ) -> Result<(), Refusal> {
+        validate_idle_timeout(timeout)?;
+        self.update_session(id, |transaction, session| {
+            session.check_not_dead()?;
+            if let Some(expected) = generation {
+                let current = session.idle_timeout_generation();
+                if current.follows(expected) && session.idle_timeout == timeout {
+                    return Ok(());
+                }
+                if expected != current && !is_bug_planted("r7_late_idle_timeout_applies") {
+                    return Err(Refusal::StaleGeneration { expected, current });
+                }
+                session.extension_mut().idle_timeout_generation = current.next();
+                if transaction.state.rules_version >= RulesVersion::Version4 {
+                    session.extension_mut().idle_timeout_version = current.next();
+                }
+            }
+            session.idle_timeout = timeout;
+            // Voids an idle report that was made under the previous timeout.
+            if let Some(vm) = &mut session.activated {
+                vm.resume_index = transaction.index();
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn delete(&mut self, id: &SessionId, epoch: Option<Epoch>) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            if let Some(epoch) = epoch.filter(|&it| !transaction.is_repeated_delete(session, it)) {
+                session.check_epoch(epoch)?;
+            }
+            if session.deleted_at_epoch.is_some() && !session.has_epoch_alarm() {
+                return Ok(());
+            }
+            if let Some(vm) = session.starting.take() {
+                session.retire(vm.placement, false);
+            }
+            if let Some(vm) = session.activated.take() {
+                session.retire(vm.placement, vm.contact == Contact::Leased);
+            }
+            session.deleted_at_epoch = Some(session.epoch);
+            // The session now owns every VM and object that has its id.
+            session.epoch =
+                session.epoch.max(session.alarm_epoch.take().unwrap_or_default()).next();
+            session.first_epoch = Epoch::default();
+            (session.saved, session.extension) = (None, None);
+            session.is_unverified = false;
+            Ok(())
+        })
+    }
+}
+
+impl Session {
+    /// Selects the cluster's idle timeout, and voids the duplicates of earlier updates.
+    fn reset_idle_timeout(&mut self) {
+        if self.idle_timeout.take().is_some() {
+            let extension = self.extension_mut();
+            extension.idle_timeout_generation = extension.idle_timeout_generation.next();
+            extension.idle_timeout_version = extension.idle_timeout_generation;
+        }
+    }
+}
+
+/// Checks a request that applies to an active, evicting or idle session at `epoch`. Returns
+/// `false` if the session is idle.
+fn has_leased_vm(session: &Session, epoch: Epoch) -> Result<bool, Refusal> {
+    session.check_not_dead()?;
+    if !is_bug_planted("r1_evict_ignores_epoch") {
+        session.check_epoch(epoch)?;
+    }
+    match session.state() {
+        SessionState::Active | SessionState::Evicting => Ok(true),
+        SessionState::Idle => Ok(false),
+        state => Err(Refusal::InvalidState(state)),
+    }
+}
+
+pub(crate) fn validate_idle_timeout(timeout: Option<Duration>) -> Result<(), Refusal> {
+    let Some(idle_timeout) = timeout else { return Ok(()) };
+    let validation = Timeouts { idle_timeout, ..Timeouts::default() }.validate();
+    validation.map_err(|error| Refusal::OutOfRange(error.to_string()))
+}
+
+pub(crate) fn validate_size(size: VmSize) -> Result<(), Refusal> {
+    for (name, bytes) in [("memory_bytes", size.memory_bytes), ("disk_bytes", size.disk_bytes)] {
+        if bytes == 0 || bytes > VmSize::MAX_BYTES || !bytes.is_multiple_of(VmSize::ALIGNMENT_BYTES)
+        {
+            return Err(Refusal::InvalidSize(format!(
+                "{name} is {bytes}, but must be a positive multiple of {} and at most {}",
+                VmSize::ALIGNMENT_BYTES,
+                VmSize::MAX_BYTES
+            )));
+        }
+    }
+    Ok(())
+}
