@@ -49,6 +49,14 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} cannot use the object store"
           runbook: docs/production.md#sandplanereplicastoreerrors
+      - alert: SandplaneArchiveLag
+        expr: min(sandplane_archive_lag_seconds and sandplane_replica_is_ready == 1) > 30
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: "The log is not being archived, so saves, creates and deletes wait"
+          runbook: docs/production.md#sandplanearchivelag
       - alert: SandplaneHostsUnhealthy
         expr: max(sandplane_unhealthy_hosts) > 0
         for: 5m

@@ -9,16 +9,15 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use sandplane_client::{Client, ClientConfig, parse_base_url};
-use sandplane_coordinator::StoreConnector;
 use sandplane_lifecycle::Timeouts;
 pub(crate) use sandplane_lifecycle::parse_duration;
 use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
 use sandplane_protocol::{Token, TokenSet};
-use sandplane_runtime::{ObjectStore, Runtime, StoreError};
+use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
-    S3Config, S3Credentials, S3Store, create_runtime_with_transport, is_plaintext_off_loopback,
+    S3Config, S3Credentials, create_runtime_with_transport, is_plaintext_off_loopback,
 };
 use sandplane_throttle::{Latency, StoreProfile};
 
@@ -258,24 +257,6 @@ impl S3Arguments {
         let config =
             S3Config::new(Some(endpoint), &self.bucket.s3_bucket, self.bucket.read_credentials()?);
         Ok(S3Config { region: self.s3_region.clone(), ca_file: self.s3_ca_file.clone(), ..config })
-    }
-
-    /// Returns a connector for results of [`S3Config::format_address`], with the other settings of `config`.
-    pub(crate) fn create_connector(&self, config: S3Config) -> StoreConnector {
-        let allows_plaintext = self.s3_allow_plaintext;
-        let connect_store = move |address: &str| -> anyhow::Result<Arc<dyn ObjectStore>> {
-            let (endpoint, bucket) =
-                address.rsplit_once('/').context("the address has no bucket")?;
-            ensure!(
-                allows_plaintext || !is_plaintext_off_loopback(&endpoint.parse()?),
-                "{endpoint} is a plaintext URL, and --s3-allow-plaintext is not set"
-            );
-            let (endpoint, bucket) = (Some(endpoint.to_owned()), bucket.to_owned());
-            Ok(Arc::new(S3Store::new(S3Config { endpoint, bucket, ..config.clone() })?))
-        };
-        StoreConnector(Arc::new(move |address| {
-            connect_store(address).map_err(|error| StoreError::Failed(format!("{error:#}")))
-        }))
     }
 }
 

@@ -98,7 +98,7 @@ impl ServerArguments {
                 .map(|(chain, key)| ServerCertificate::load(chain, key))
                 .transpose()?,
             client_timeout: self.client_timeout,
-            client_runtime: None,
+            ..ServerOptions::default()
         })
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use axum::Router;
 use sandplane_runtime::Runtime;
 use sandplane_runtime_tokio::{
-    S3Store, ServerOptions, bind_socket, create_runtime_with_transport, serve_with_options,
-    start_listening,
+    Http2Options, S3Store, ServerOptions, bind_socket, create_runtime_with_transport,
+    serve_with_options, start_listening,
 };
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -57,6 +57,12 @@ impl NodeProcess {
             options,
             runtime,
         })
+    }
+
+    /// Lets TLS clients choose HTTP/2.
+    pub(crate) fn with_http2(mut self, options: Http2Options) -> Self {
+        self.options.http2 = Some(options);
+        self
     }
 
     /// Calls `reload` on each SIGHUP.

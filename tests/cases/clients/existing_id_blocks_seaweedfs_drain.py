@@ -22,7 +22,9 @@ def check_existing_id():
     enter_network_namespace()
     cluster = SeaweedCluster(1)
     try:
-        cluster.create_idle_session("s1", b"work")  # The first upload to a new SeaweedFS can be slow.
+        # A new SeaweedFS answers no PUT for about 15 s.
+        is_created = wait_until(lambda: cluster.call_api("POST", "sessions", {"id": "s1"}).status in (200, 201), 60)
+        assert is_created, "no create has succeeded in 60 s"
         cluster.write_disk(create_unchecked_session(cluster, SESSION_ID), b"work")
         cluster.set_draining("host-1", True)
         is_drained = wait_until(lambda: cluster.is_host_drained("host-1"), 20, 0.5)

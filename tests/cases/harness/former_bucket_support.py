@@ -4,7 +4,7 @@ import sys
 import time
 
 from .cluster import MIB, SHORT_LEASE_FLAGS, Cluster
-from .move_support import get_recovery_error, start_store_copy, stop_nodes
+from .move_support import get_recovery_error, open_timeline, run_store_command, start_store_copy, stop_nodes
 from .network import Proxy
 from .recovery_support import HostSupervisor, start_restore, write_backup
 from .runner import check_that, wait_until
@@ -23,13 +23,17 @@ def check_former_bucket_restore(trigger):
     then with the right one. No read after a rollback may lack "new".
 
     trigger is "stopped_host", "stopped_store", "slow_host" or "new_cluster". host-2 and host-3 are off during the move,
-    except with "new_cluster". Except with "stopped_host" the former store is off too, and gets no move record.
+    except with "new_cluster". Except with "stopped_host" the former store is off too.
+    With "slow_host" and "new_cluster" it is abandoned without a seal.
     --control omits the trigger.
     """
     cluster = Cluster(3, SHORT_LEASE_FLAGS)
     first_host, *other_hosts = cluster.hosts.values()
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
+    is_sealed = trigger in ("stopped_host", "stopped_store")
+    if is_sealed:
+        run_store_command(cluster, "seal")
     stop_nodes(cluster.nodes[1:])
     store, proxy = start_store_copy(cluster), Proxy(first_host.port)
     first_host.set_flag("--advertise-url", proxy.url)
@@ -40,6 +44,7 @@ def check_former_bucket_restore(trigger):
         node.start_process()
     for node in other_hosts if trigger == "new_cluster" else ():
         node.start_process()
+    open_timeline(cluster, is_sealed)
     assert first_host.wait_until_ready(), "host-1 is not ready after the move"
     time.sleep(5)
     cluster.write_disk(cluster.resume_session("work", host="host-1"), b"new", MIB)

@@ -1,4 +1,4 @@
-"""The move to another bucket of docs/snapshot-format.md, "Store identity"."""
+"""The move to another bucket of the manual."""
 
 import shutil
 import signal
@@ -53,8 +53,30 @@ def get_recovery_error(cluster):
     return max((it for it in lines if "recovery step failed" in it), default="")[-300:]
 
 
-def move_bucket(cluster, overlooked_names=()):
-    """Stop all nodes, copy all objects, and start the nodes with the new store, except for overlooked_names."""
+def run_store_command(cluster: Cluster, *arguments: str) -> None:
+    """Run `fleet store` with arguments once the replicas are ready."""
+    assert all(node.wait_until_ready() for node in cluster.coordinators), "a replica is not ready"
+    result = cluster.run_cli("fleet", "store", *arguments)
+    assert result.returncode == 0, f"fleet store {arguments}: {result.stderr}"
+
+
+def get_timeline(cluster: Cluster) -> str:
+    store_id = wait_until(lambda: get_store_id(cluster), 30)
+    return f"{store_id['generation']}-{store_id['nonce']:016x}"
+
+
+def open_timeline(cluster: Cluster, is_sealed: bool = True) -> None:
+    """Continue in the bucket of the replicas. Without a seal that abandons the current timeline."""
+    run_store_command(cluster, "open", *(() if is_sealed else ("--abandon-timeline", get_timeline(cluster))))
+
+
+def move_bucket(cluster, overlooked_names=(), is_sealed=True):
+    """Seal, stop all nodes, copy, start the nodes with the new store except for overlooked_names, and open.
+
+    Without the seal, only the hosts know of the move.
+    """
+    if is_sealed:
+        run_store_command(cluster, "seal")
     for node in cluster.nodes[1:]:
         node.stop_process(signal.SIGTERM)
     store = start_store_copy(cluster)
@@ -62,6 +84,7 @@ def move_bucket(cluster, overlooked_names=()):
         if node.name not in overlooked_names:
             node.set_flag("--s3-endpoint", store.url)
         node.start_process()
+    open_timeline(cluster, is_sealed)
     for node in cluster.nodes[1:]:
         assert node.name in overlooked_names or node.wait_until_ready(), f"{node.name} is not ready after the move"
     time.sleep(5)
@@ -76,7 +99,7 @@ def delete_move_records(cluster):
         path.unlink()
 
 
-def prepare_former_bucket_restore():
+def prepare_former_bucket_restore(is_sealed=True):
     """Save "old" in the session "work", take a backup, move the bucket, and save "new" at 1 MiB and the session "late".
 
     Return the cluster, the new store and the backup's path. The replicas' next start has the former endpoint.
@@ -84,7 +107,7 @@ def prepare_former_bucket_restore():
     cluster = Cluster(1, SHORT_LEASE_FLAGS)
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster)
+    store = move_bucket(cluster, is_sealed=is_sealed)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     cluster.create_idle_session("late", b"late")

@@ -67,6 +67,14 @@ def enable_adapter_tls(cluster):
     restart_adapter(cluster, None)
 
 
+def connect_sdk_with_tls(cluster: QemuCluster) -> None:
+    """Make the SDKs reach the adapter with TLS, and so with HTTP/2. Call it before their first request."""
+    enable_adapter_tls(cluster)
+    url, ca_path = cluster.adapter.url, str(cluster.directory / "ca.pem")
+    os.environ.update(E2B_API_URL=url, E2B_SANDBOX_URL=url, SSL_CERT_FILE=ca_path, NODE_EXTRA_CA_CERTS=ca_path)
+    assert wait_until(lambda: send_request(cluster.adapter.port, "GET", "/").status, 20), "no adapter after 20 s"
+
+
 def pause_sandbox(_cluster, sandbox):
     sandbox.pause(request_timeout=120)
 

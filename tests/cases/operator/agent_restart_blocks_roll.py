@@ -5,7 +5,8 @@ Steps: write to a session, block the store, and start `fleet roll --step-timeout
 store and restart the agent, as the runbook of SandplaneStoreErrors says. Repeat the command line.
 Expected: "After an interruption or a failure, repeat the command line to continue": it exits with 0, and the host is
 ready. No other client has drained or undrained it.
-With --control the agent is not restarted.
+With --control the agent is not restarted. With --whole-store the replicas cannot reach the store either, so the
+outcome of the drain request is unknown.
 """
 
 import json
@@ -20,17 +21,21 @@ from harness.runner import BINARY
 
 
 def check_roll():
-    cluster = Cluster(1)
+    cluster = Cluster(1, proxy_store=True)
     host, state_path = cluster.hosts["host-1"], cluster.directory / "roll.json"
     cluster.create_session("work", b"data")
     argv = [BINARY, "fleet", "roll", "--coordinators", ",".join(node.url for node in cluster.coordinators)]
     argv += ["--api-token-file", cluster.get_token_path("operator"), "--state-file", state_path]
     argv += ["--step-timeout", "3s", "--no-restart", "--", "true"]
 
-    cluster.store.process.send_signal(signal.SIGSTOP)
+    host.store_proxy.is_blocked = True
+    if "--whole-store" in sys.argv:
+        cluster.store.process.send_signal(signal.SIGSTOP)
     result = subprocess.run(argv, capture_output=True, text=True, timeout=60)
     cluster.store.process.send_signal(signal.SIGCONT)
-    assert "the drain took over" in result.stderr, f"the first roll: {result.stderr}"
+    host.store_proxy.is_blocked = False
+    expected_error = "repeat the request" if "--whole-store" in sys.argv else "the drain took over"
+    assert expected_error in result.stderr, f"the first roll: {result.stderr}"
     if "--control" not in sys.argv:
         host.stop_process(signal.SIGTERM)
         host.start_process()

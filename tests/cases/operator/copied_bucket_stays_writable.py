@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """After a move to another bucket, a node that still has the former bucket must not save or judge sessions there.
 
-Steps: stop all coordinators and agents, copy all objects to a second store (docs/snapshot-format.md: "To move a
-cluster to another bucket, copy all of its objects"), and start the nodes with the new endpoint. host-2 keeps its
+Steps: stop all coordinators and agents, copy all objects to a second store,
+and start the nodes with the new endpoint. host-2 keeps its
 former setting, like a machine that was off during the move. Write to a session on host-2 and evict it. Resume it on
 host-1.
+The move has no seal, so it abandons the timeline.
 Expected: "a wrong bucket [...] only delays work": the session is not idle until its snapshot is in the cluster's store.
 With --control host-2 has the new endpoint too.
 """
@@ -16,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-from harness.move_support import copy_store
+from harness.move_support import copy_store, open_timeline
 
 
 def check_move():
@@ -31,6 +32,7 @@ def check_move():
         if node.name != "host-2" or "--control" in sys.argv:
             node.set_flag("--s3-endpoint", new_store.url)
         node.start_process()
+    open_timeline(cluster, is_sealed=False)
     assert all(node.wait_until_ready() for node in cluster.nodes[1:]), "a node is not ready after the move"
     cluster.store_arguments[1] = new_store.url
     print("fleet verify after the move: exit code", cluster.verify_fleet().returncode)

@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import delete_move_records, get_recovery_error, move_bucket, stop_nodes
+from harness.move_support import get_recovery_error, move_bucket, stop_nodes
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 
 
@@ -23,8 +23,7 @@ def check_restore():
     cluster = Cluster(2, SHORT_LEASE_FLAGS)
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster)
-    delete_move_records(cluster)
+    store = move_bucket(cluster, is_sealed=False)
     for host in () if "--control" in sys.argv else cluster.hosts.values():
         for path in (host.data_directory / "cache").iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()

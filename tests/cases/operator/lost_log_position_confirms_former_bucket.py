@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.data_support import IS_CONTROL, invert_bytes
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import delete_move_records, get_recovery_error, move_bucket, stop_nodes
+from harness.move_support import get_recovery_error, move_bucket, stop_nodes
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 
 
@@ -24,8 +24,7 @@ def check_restore():
     position_path = cluster.hosts["host-1"].data_directory / "log-position"
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster)
-    delete_move_records(cluster)
+    store = move_bucket(cluster, is_sealed=False)
     if not IS_CONTROL and "--checksum" not in sys.argv:
         position_path.unlink()
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)

@@ -2,7 +2,7 @@
 """A host must not stay `store_unreachable` once the cluster has moved to the host's bucket.
 
 Steps: run two sessions. Stop all nodes and copy the bucket. Start the hosts with the new endpoint, and the replicas
-with the former one. Restart the replicas with the new endpoint 5 s later.
+with the former one. Restart the replicas with the new endpoint 5 s later, and open a timeline there.
 Expected: within 60 s (with --long: 700 s) all hosts are healthy, and `fleet status` exits with 0.
 With --control the replicas have the new endpoint at once. With --one-replica only coordinator-1 has the former one.
 """
@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, check_that, run_case, wait_until
-from harness.move_support import restart_replicas, set_profile, start_store_copy
+from harness.move_support import open_timeline, restart_replicas, set_profile, start_store_copy
 
 
 def check_health():
@@ -34,6 +34,7 @@ def check_health():
     time.sleep(5)
     restart_replicas(cluster, store)
     assert all(node.wait_until_ready() for node in cluster.nodes[1:]), "a node is not ready after the correction"
+    open_timeline(cluster, is_sealed=False)
     start_time = time.monotonic()
     cluster.checkpoint_session("work")
     time.sleep(5)

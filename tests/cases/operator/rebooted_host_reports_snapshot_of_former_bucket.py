@@ -5,6 +5,7 @@ Steps: save "old" in a session on host-2, and write "new". Stop the coordinators
 keeps running with the former bucket. Copy all objects to a second store. host-2 then stores a background checkpoint in
 the former one. Start the others with the new endpoint. Correct the setting of host-2 and reboot it, which ends its VM.
 Accept the rollback on host-1.
+The move has no seal, so it abandons the timeline.
 Expected: "a wrong bucket [...] only delays work", so the session resumes with at least the saved "old".
 With --control host-2 is stopped with the other nodes.
 """
@@ -16,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_that, run_case, wait_until
-from harness.move_support import copy_store
+from harness.move_support import copy_store, open_timeline
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -44,6 +45,7 @@ def check_move():
     for node in moved_nodes:
         node.set_flag("--s3-endpoint", new_store.url)
         node.start_process()
+    open_timeline(cluster, is_sealed=False)
     assert all(node.wait_until_ready() for node in moved_nodes), "a node is not ready after the move"
     time.sleep(5)
     print("after the move:", cluster.get_session("work")["saved_snapshot"])

@@ -5,6 +5,7 @@ Steps: write to a session on host-2, and stop the coordinators and host-1. host-
 the former bucket. Copy all objects to a second store. host-2 then stores a background checkpoint. Start the others with
 the new endpoint, and after 10 s restart host-2 with it too. Checkpoint the session, crash host-2, and accept the
 rollback on host-1.
+The move has no seal, so it abandons the timeline.
 Expected: "a wrong bucket [...] only delays work", so the session has the write that the checkpoint confirmed.
 With --evict an eviction is uploading when the coordinators stop, and the session is resumed once it is idle.
 With --control the objects are copied after host-2's upload.
@@ -18,7 +19,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-from harness.move_support import copy_store
+from harness.move_support import copy_store, open_timeline
 
 IS_EVICTION = "--evict" in sys.argv
 
@@ -49,6 +50,7 @@ def check_move():
     for node in stopped_nodes:
         node.set_flag("--s3-endpoint", new_store.url)
         node.start_process()
+    open_timeline(cluster, is_sealed=False)
     assert all(node.wait_until_ready() for node in stopped_nodes), "a node is not ready after the move"
     time.sleep(10)
     state = cluster.get_session("work")

@@ -2,7 +2,7 @@
 """A host whose `log-position` reads as zeros must keep a restore from confirming the former bucket.
 
 Steps: take a backup, move the bucket, and save "new". Stop all nodes, and zero the only host's `log-position`, whose
-two copies share one 4 KiB block. Delete the record of the move, and restore the backup with the former bucket.
+two copies share one 4 KiB block. The move has no seal. Restore the backup with the former bucket.
 Expected: no read lacks the saved write (P1).
 --control inverts one byte of each copy instead.
 """
@@ -16,16 +16,15 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import check_that, run_case
 from harness.data_support import IS_CONTROL, invert_bytes
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import delete_move_records, prepare_former_bucket_restore, stop_nodes
+from harness.move_support import prepare_former_bucket_restore, stop_nodes
 from harness.recovery_support import HostSupervisor, start_restore
 
 
 def check_restore():
-    cluster, _, backup_path = prepare_former_bucket_restore()
+    cluster, _, backup_path = prepare_former_bucket_restore(is_sealed=False)
     host = cluster.hosts["host-1"]
     time.sleep(3)
     stop_nodes(cluster.nodes[1:], signal.SIGKILL)
-    delete_move_records(cluster)
     position_path = host.data_directory / "log-position"
     file_length = position_path.stat().st_size
     if IS_CONTROL:

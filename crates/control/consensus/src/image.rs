@@ -5,7 +5,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use sandplane_lifecycle::{LogIndex, Term};
+use sandplane_runtime::{CpuWork, Runtime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +17,19 @@ use crate::{FormatError, StateMachine};
 
 const SNAPSHOT_FORMAT: Format = Format { magic: b"SPRAFTSN", version: 2 };
 const BACKUP_FORMAT: Format = Format { magic: b"SPBACKUP", version: 2 };
+/// An image is encoded in blocks of about this length. The snapshot file is synced after each,
+/// because a sync of the log can have to wait for all the dirty data of its file system.
+const BLOCK_BYTES: usize = 4 << 20;
+
+/// The consecutive parts of an encoding, each computed on demand.
+pub(crate) type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// The prefix that identifies a stored format.
-pub(crate) struct Format {
-    pub(crate) magic: &'static [u8; 8],
-    pub(crate) version: u32,
+pub struct Format {
+    /// The first bytes.
+    pub magic: &'static [u8; 8],
+    /// The only version that is read.
+    pub version: u32,
 }
 
 impl Format {
@@ -38,7 +49,8 @@ impl Format {
         }
     }
 
-    fn encode(&self, value: &impl Serialize) -> Bytes {
+    /// Encodes `value` with this prefix and a checksum.
+    pub fn encode(&self, value: &impl Serialize) -> Bytes {
         let mut bytes = self.encode_prefix();
         append_encoded(&mut bytes, value);
         let hash = blake3::hash(&bytes);
@@ -46,7 +58,20 @@ impl Format {
         bytes.into()
     }
 
-    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, FormatError> {
+    /// Like [`Self::encode`], in consecutive parts, for a value that consists of `header` and `state`.
+    fn encode_in_parts(&self, header: &impl Serialize, state: impl StateMachine) -> Parts {
+        let mut first_part = self.encode_prefix();
+        append_encoded(&mut first_part, header);
+        let parts = std::iter::once(first_part).chain(state.encode_in_parts());
+        Box::new(parts.map(Some).chain([None]).scan(blake3::Hasher::new(), |hasher, part| {
+            let part = part.unwrap_or_else(|| hasher.finalize().as_bytes().to_vec());
+            hasher.update(&part);
+            Some(part)
+        }))
+    }
+
+    /// Verifies and decodes the result of [`Self::encode`].
+    pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, FormatError> {
         let (payload, hash) = self
             .strip_prefix(bytes)?
             .split_last_chunk::<{ blake3::OUT_LEN }>()
@@ -56,6 +81,41 @@ impl Format {
         }
         postcard::from_bytes_exact(payload).map_err(describe_decoding_error)
     }
+}
+
+/// About [`BLOCK_BYTES`] of an encoding.
+pub(crate) struct Block {
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    pub(crate) is_last: bool,
+}
+
+/// Joins `parts` into blocks off the I/O threads.
+pub(crate) fn encode_blocks(
+    runtime: Runtime,
+    parts: Parts,
+    estimated_length: u64,
+) -> BoxStream<'static, Block> {
+    let encode_block = move |remainder: Option<(Runtime, u64, Parts)>| async move {
+        let (runtime, offset, parts) = remainder?;
+        let work =
+            CpuWork::Serialize(estimated_length.saturating_sub(offset).min(BLOCK_BYTES as u64));
+        let (data, parts) = runtime.compute(work, move || take_block(parts)).await;
+        let end = offset + data.len() as u64;
+        let block = Block { offset, data, is_last: parts.is_none() };
+        Some((block, parts.map(|parts| (runtime, end, parts))))
+    };
+    stream::unfold(Some((runtime, 0, parts)), encode_block).boxed()
+}
+
+/// Returns the next block, and `parts` unless they have ended.
+fn take_block(mut parts: Parts) -> (Bytes, Option<Parts>) {
+    let mut block = Vec::new();
+    while block.len() < BLOCK_BYTES {
+        let Some(part) = parts.next() else { return (block.into(), None) };
+        block.extend(part);
+    }
+    (block.into(), Some(parts))
 }
 
 pub(crate) fn append_encoded(bytes: &mut Vec<u8>, value: &impl Serialize) {
@@ -79,16 +139,9 @@ pub(crate) struct Snapshot<M> {
 
 impl<M: StateMachine> Snapshot<M> {
     /// Returns the encoding in consecutive parts.
-    pub(crate) fn encode_in_parts(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+    pub(crate) fn encode_in_parts(self) -> Parts {
         let Self { position, members, group_id, state } = self;
-        let mut header = SNAPSHOT_FORMAT.encode_prefix();
-        append_encoded(&mut header, &Snapshot { position, members, group_id, state: () });
-        let parts = std::iter::once(header).chain(state.encode_in_parts());
-        parts.map(Some).chain([None]).scan(blake3::Hasher::new(), |hasher, part| {
-            let part = part.unwrap_or_else(|| hasher.finalize().as_bytes().to_vec());
-            hasher.update(&part);
-            Some(part)
-        })
+        SNAPSHOT_FORMAT.encode_in_parts(&Snapshot { position, members, group_id, state: () }, state)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
@@ -111,6 +164,18 @@ impl<M: StateMachine> Backup<M> {
     /// Encodes the backup with a format version and a checksum.
     pub fn encode(&self) -> Bytes {
         BACKUP_FORMAT.encode(self)
+    }
+
+    /// Returns the result of [`Self::encode`] in blocks, which are computed on demand off the I/O
+    /// threads. `estimated_length` is the expected sum of their lengths.
+    pub fn encode_in_blocks(
+        self,
+        runtime: Runtime,
+        estimated_length: u64,
+    ) -> BoxStream<'static, Bytes> {
+        let Self { term, index, state } = self;
+        let parts = BACKUP_FORMAT.encode_in_parts(&Backup { term, index, state: () }, state);
+        encode_blocks(runtime, parts, estimated_length).map(|block| block.data).boxed()
     }
 
     /// Verifies and decodes the result of [`Self::encode`].

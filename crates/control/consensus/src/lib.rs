@@ -37,7 +37,9 @@ mod types;
 
 pub use config::{ReplicaConfig, Tuning};
 pub use error::{FormatError, ReplicaError, StartError};
-pub use image::Backup;
+pub use executor::Watched;
+pub use image::{Backup, Format};
+pub use log::{CommandId, CommittedCommand};
 pub use machine::{Applied, OnApply, StateMachine};
 pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::{Replica, ReplicaStatus};

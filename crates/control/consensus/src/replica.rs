@@ -5,16 +5,20 @@ use std::sync::atomic::Ordering;
 
 use axum::Router;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use sandplane_lifecycle::{LogIndex, Term};
-use sandplane_runtime::{CpuWork, Disk, Runtime};
+use sandplane_runtime::{Disk, Runtime};
 
 use crate::applier::AppliedState;
 use crate::executor::{call_in_scope, run_in_scope};
 use crate::node::{Node, StopReason};
 use crate::types::Position;
-use crate::{Backup, OnApply, ReplicaConfig, ReplicaError, StartError, StateMachine};
+use crate::{
+    Backup, CommandId, CommittedCommand, OnApply, ReplicaConfig, ReplicaError, StartError,
+    StateMachine,
+};
 
 /// A replica that has had no contact with a quorum for this many election timeouts is not ready.
 const MAX_SILENT_ELECTION_TIMEOUTS: u32 = 8;
@@ -90,13 +94,50 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns the encoded [`Backup`] of a state that includes every acknowledged command.
-    pub async fn export_backup(&self) -> Result<Bytes, ReplicaError> {
+    pub async fn export_backup(&self) -> Result<BoxStream<'static, Bytes>, ReplicaError> {
         self.read_barrier().await?;
+        Ok(self.encode_backup(self.clone_state()))
+    }
+
+    /// Returns the local state with its position. It can be stale, as for [`Self::read`].
+    pub fn clone_state(&self) -> Backup<M> {
         let AppliedState { position, machine, .. } = self.node.state.read().clone();
         let Position { term, index } = position.unwrap_or_default();
-        let backup = Backup { term: Term(term), index: LogIndex(index), state: machine };
-        let work = CpuWork::Serialize(self.node.snapshots.estimate_encoded_length());
-        Ok(self.node.runtime.compute(work, move || backup.encode()).await)
+        Backup { term: Term(term), index: LogIndex(index), state: machine }
+    }
+
+    /// Returns the encoding of `backup` in blocks, so that it is never in memory as a whole.
+    pub fn encode_backup(&self, backup: Backup<M>) -> BoxStream<'static, Bytes> {
+        backup.encode_in_blocks(
+            self.node.runtime.clone(),
+            self.node.snapshots.estimate_encoded_length(),
+        )
+    }
+
+    /// Returns the applied commands after `index`, up to the one with which they reach `max_bytes`.
+    /// Returns `None` if a snapshot has replaced an entry after `index`.
+    pub fn read_commands_after(
+        &self,
+        index: LogIndex,
+        max_bytes: usize,
+    ) -> Option<Vec<CommittedCommand>> {
+        let applied = self.node.applied_position.get().unwrap_or_default();
+        self.node.log.read_commands(index.0, applied, max_bytes)
+    }
+
+    /// Returns the id of the last command up to the applied `index`, if the log retains that command.
+    pub fn find_last_command_id(&self, index: LogIndex) -> Option<CommandId> {
+        self.node.log.find_last_command_id(index.0, self.node.applied_position.get()?)
+    }
+
+    /// Waits until the local state includes the entry at `index`.
+    pub async fn wait_until_applied(&self, index: LogIndex) {
+        self.node.wait_until_applied(index.0).await;
+    }
+
+    /// Stops the replica, so that [`Self::wait_for_failure`] reports `cause`.
+    pub fn stop_with_failure(&self, cause: String) {
+        self.node.stop(StopReason::Failed(cause));
     }
 
     /// Returns the id of the last leader that this replica has heard of, unless it has seen a

@@ -7,33 +7,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sandplane_runtime::{CpuWork, Disk, Runtime};
 
-use crate::image::Snapshot;
+use crate::image::{Block, Snapshot, encode_blocks};
 use crate::log::{read_file, try_open_file};
 use crate::types::Position;
 use crate::{FormatError, StartError, StateMachine};
 
 pub(crate) const FILE_NAME: &str = "snapshot";
 const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
-/// A snapshot is encoded in blocks of about this length. The file is synced after each, because a
-/// sync of the log can have to wait for all the dirty data of its file system.
-const BLOCK_BYTES: usize = 4 << 20;
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
-
-/// Returns the next block, and `parts` unless they have ended.
-fn take_block(mut parts: Parts) -> (Bytes, Option<Parts>) {
-    let mut block = Vec::new();
-    while block.len() < BLOCK_BYTES {
-        let Some(part) = parts.next() else { return (block.into(), None) };
-        block.extend(part);
-    }
-    (block.into(), Some(parts))
-}
 
 pub(crate) struct SnapshotStore {
     runtime: Runtime,
@@ -80,19 +65,15 @@ impl SnapshotStore {
         &self,
         snapshot: Snapshot<M>,
     ) -> BoxStream<'_, (u64, Bytes)> {
-        let encode_block = move |remainder: Option<(u64, _)>| async move {
-            let (offset, parts) = remainder?;
-            let length = self.estimate_encoded_length().saturating_sub(offset);
-            let work = CpuWork::Serialize(length.min(BLOCK_BYTES as u64));
-            let (block, parts) = self.runtime.compute(work, move || take_block(parts)).await;
-            let end = offset + block.len() as u64;
-            if parts.is_none() {
-                self.encoded_length.store(end, Ordering::Relaxed);
+        let length = self.estimate_encoded_length();
+        let blocks = encode_blocks(self.runtime.clone(), snapshot.encode_in_parts(), length);
+        let record_length = |Block { offset, data, is_last }| {
+            if is_last {
+                self.encoded_length.store(offset + data.len() as u64, Ordering::Relaxed);
             }
-            Some(((offset, block), parts.map(|parts| (end, parts))))
+            (offset, data)
         };
-        stream::unfold(Some((0, Box::new(snapshot.encode_in_parts()) as Parts)), encode_block)
-            .boxed()
+        blocks.map(record_length).boxed()
     }
 
     pub(crate) async fn decode<M: StateMachine>(

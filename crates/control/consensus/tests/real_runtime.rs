@@ -63,13 +63,18 @@ struct Forward {
     receiver_id: u64,
     group_id: Option<u64>,
     members: Vec<u64>,
-    batch_id: [u64; 3],
+    batch: Batch,
+}
+
+#[derive(Default, sandplane_encoding::Numbered)]
+struct Batch {
     /// The variant, proposal id and command of each operation.
+    #[tag(4)]
     operations: Vec<(u32, [u64; 2], Bytes)>,
 }
 
 impl Rpc for Forward {
-    const PATH: &'static str = "/raft/v1/forward";
+    const PATH: &'static str = "/raft/v5/forward";
     type Reply = u32;
 }
 
@@ -86,7 +91,7 @@ async fn forwarded_command_above_the_limit_is_refused() {
     let command = encode_message(&(0u64, Bytes::from(vec![0; MAX_COMMAND_BYTES])));
     let expected = ApiError::from(ReplicaError::TooLarge(command.len()));
     let operations = vec![(1, [0; 2], command.into())];
-    let request = Forward { members: vec![0], operations, ..Forward::default() };
+    let request = Forward { members: vec![0], batch: Batch { operations }, ..Forward::default() };
     assert_eq!(client.call(&url, &request, Duration::from_secs(120)).await, Err(expected.into()));
     replica.shut_down().await;
 }

@@ -24,8 +24,8 @@ pub(crate) struct Changes {
     pub(crate) outdated_hosts: WorkSet<HostId>,
     /// This replica's share of the sessions that may have unreachable objects.
     pub(crate) collectable_sessions: WorkSet<SessionId>,
-    /// The other replicas' share of those sessions.
-    pub(crate) delegated_sessions: WorkSet<SessionId>,
+    /// The other replicas' shares of those sessions, by the replica's id.
+    pub(crate) delegated_sessions: WorkSet<(u64, SessionId)>,
     /// Restores that began, and that the leader may move.
     pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
     /// Sessions without a record whose VMs hosts have reported.
@@ -39,8 +39,8 @@ pub(crate) struct Changes {
     pub(crate) resume_timers: Mutex<ResumeTimers>,
     /// The end time, session and duration of each resume that is not recorded yet.
     pub(crate) completed_resumes: WorkSet<(Instant, SessionId, Duration)>,
-    replica_index: usize,
-    replica_count: usize,
+    replica_id: u64,
+    replica_ids: Vec<u64>,
 }
 
 impl Changes {
@@ -57,8 +57,8 @@ impl Changes {
             has_caught_up: AtomicBool::new(false),
             resume_timers: Mutex::default(),
             completed_resumes: WorkSet::new(),
-            replica_index: config.peers.range(..config.id).count(),
-            replica_count: config.peers.len(),
+            replica_id: config.id,
+            replica_ids: config.peers.keys().copied().collect(),
         }
     }
 
@@ -95,12 +95,12 @@ impl Changes {
         effect.unknown_sessions.into_iter().for_each(|id| self.unknown_sessions.insert(id));
         effect.outdated_hints.into_iter().for_each(|id| self.unstored_hints.insert(id));
         for session in effect.collectable_sessions {
-            if crc32fast::hash(session.as_str().as_bytes()) as usize % self.replica_count
-                == self.replica_index
-            {
+            let hash = crc32fast::hash(session.as_str().as_bytes()) as usize;
+            let owner = self.replica_ids[hash % self.replica_ids.len()];
+            if owner == self.replica_id {
                 self.collectable_sessions.insert(session);
             } else {
-                self.delegated_sessions.insert(session);
+                self.delegated_sessions.insert((owner, session));
             }
         }
     }

@@ -2,17 +2,26 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError};
-use sandplane_lifecycle::{ClusterId, ClusterState, Command, HostId, Outcome, Refusal, Term};
+use sandplane_lifecycle::{
+    ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, Refusal, Term,
+};
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 
 use crate::CoordinatorConfig;
+use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
 use crate::state_machine::ReplicatedState;
+
+/// A request's wait for the archived log fails after this long without a new segment.
+pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for work that must complete on a slow store too. Its repeat would wait for a new entry.
+const SLOW_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Reads the replicated state, commits commands to it, and follows its changes.
 pub(crate) struct ClusterHandle {
@@ -20,6 +29,7 @@ pub(crate) struct ClusterHandle {
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) changes: Arc<Changes>,
+    pub(crate) archive: ArchiveProgress,
 }
 
 impl ClusterHandle {
@@ -34,7 +44,7 @@ impl ClusterHandle {
         let replica_config =
             ReplicaConfig { backup: config.replica.backup.take(), ..config.replica.clone() };
         let replica = Replica::start(replica_config, runtime.clone(), disk, on_apply).await?;
-        Ok(Self { config, runtime, replica, changes })
+        Ok(Self { config, runtime, replica, changes, archive: ArchiveProgress::default() })
     }
 
     /// Returns whether this replica believes that it leads.
@@ -90,11 +100,65 @@ impl ClusterHandle {
         Ok(self.read(reader))
     }
 
-    /// Commits `command`. After an error other than `overloaded` it may still be applied.
+    /// Commits `command`, and waits until it is archived unless [`Command::get_archive_wait`] exempts
+    /// it (R29). After an error other than `overloaded` it may still be applied.
     pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
-        match self.replica.propose(command.into()).await? {
+        self.propose_with_timeout(command.into(), SLOW_ARCHIVE_TIMEOUT, || {}).await
+    }
+
+    /// Like [`Self::propose`], and calls `before_wait` between the commit and a wait for the archive.
+    pub(crate) async fn propose_with_timeout(
+        &self,
+        command: Command,
+        archive_timeout: Duration,
+        before_wait: impl FnOnce(),
+    ) -> Result<Outcome, ApiError> {
+        let delays_reply = command.get_archive_wait().delays_reply;
+        // A recovery archives its result before the cluster serves.
+        let is_archiving =
+            |state: &ClusterState| state.has_version5_rules() && state.recovery_phase().is_none();
+        match self.replica.propose(command).await? {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
+            Ok(accepted) if delays_reply && self.read(is_archiving) => {
+                before_wait();
+                self.wait_for_archive(accepted.index, archive_timeout).await.map(|()| Ok(accepted))
+            }
             outcome => Ok(outcome),
+        }
+    }
+
+    /// Waits until the command at `index` is archived. Fails after `timeout` without a new segment.
+    pub(crate) async fn wait_for_archive(
+        &self,
+        index: LogIndex,
+        timeout: Duration,
+    ) -> Result<(), ApiError> {
+        loop {
+            let archived_index = self.archive.get_index();
+            if archived_index >= index {
+                return Ok(());
+            }
+            let progress = self.archive.wait_until_archived(archived_index.next());
+            self.runtime.timeout(timeout, progress).await.map_err(|_| {
+                ErrorCode::Unavailable.with_message(format_args!(
+                    "the request is committed at index {index}, but the archived log in the object store has \
+                     stayed at index {archived_index} for {timeout:?}; repeat the request"
+                ))
+            })?;
+        }
+    }
+
+    /// Returns what an assignment update tells its host about the log.
+    pub(crate) fn get_log_status(&self) -> LogStatus {
+        // Hosts must register to confirm or reject the store of an imported backup.
+        let get_timeline = |state: &ClusterState| match state.get_unconfirmed_store_id() {
+            Some(_) => None,
+            None => state.get_archived_timeline(),
+        };
+        LogStatus {
+            timeline: self.read(get_timeline),
+            archived: self.archive.get_position(),
+            commit_index: self.replica.get_status().applied_index,
         }
     }
 

@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{SessionEvent, SessionId};
-use serde::{Deserialize, Serialize};
 
 const MAX_SESSION_EVENTS: usize = 100;
 const MAX_TOTAL_EVENTS: usize = 1_000_000;
 /// Limits the search for the event that a rejection repeats.
 const MAX_REPEAT_DISTANCE: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub(crate) struct TimedEvent {
     /// When the replica applied it, in milliseconds since 1970. `None` if it was catching up.
+    #[tag(1)]
     pub(crate) unix_millis: Option<i64>,
+    #[tag(2, required)]
     pub(crate) event: SessionEvent,
 }
 

@@ -5,6 +5,7 @@
 //! commands and collects garbage. Only the leader grants leases.
 
 mod api;
+mod archive_progress;
 mod changes;
 mod controllers;
 mod dashboard;
@@ -26,14 +27,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use parking_lot::Mutex;
+use sandplane_archive::Archive;
 use sandplane_consensus::{ReplicaConfig, ReplicaError};
-use sandplane_lifecycle::{ClusterState, InvalidTimeout, Timeouts};
+use sandplane_lifecycle::{ArchivePosition, ClusterState, InvalidTimeout, TimelineId, Timeouts};
 use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
 pub use crate::controllers::recovery::decode_backup;
-pub use crate::controllers::recovery::move_records::StoreConnector;
 use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
 use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
@@ -45,6 +46,9 @@ pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 /// Default of [`CoordinatorConfig::deleted_retention`].
 pub const DEFAULT_DELETED_RETENTION: Duration = Duration::from_secs(12 * 3600);
+
+/// Default of [`CoordinatorConfig::segments_per_base`]: about three minutes of a busy cluster.
+pub const DEFAULT_SEGMENTS_PER_BASE: u64 = 2048;
 
 /// Default of [`CoordinatorConfig::max_requests`].
 pub const DEFAULT_MAX_REQUESTS: usize = 8192;
@@ -67,16 +71,21 @@ pub struct CoordinatorConfig {
     /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and
     /// so does a failed create.
     pub deleted_retention: Duration,
-    /// Accepts an object store that has lost its contents, so that sessions can be saved again and
-    /// those whose snapshots are missing become dead. Off by default, since a wrong bucket or an
-    /// unmounted volume looks the same; turn it on once the loss is certain. See
-    /// `journal/fencing.md`. The value is a label. It accepts nothing more once this replica has had
-    /// the cluster's store, until the replica starts with another label or has run without one.
-    pub accept_empty_store: Option<String>,
-    /// The object store's endpoint and bucket. A change replaces the store id.
+    /// The archived log gets a new base after this many segments.
+    pub segments_per_base: u64,
+    /// Gives up what the object store lacks of this timeline and the earlier ones, so that sessions can
+    /// be saved again and those whose snapshots are missing become dead. Off by default, since a wrong
+    /// bucket or an unmounted volume looks the same; set it once the loss is certain. The next timeline
+    /// is later, so it works once. See `journal/archived-log.md`.
+    pub abandoned_timeline: Option<TimelineId>,
+    /// The object store's endpoint and bucket.
     pub store_address: String,
-    /// Reaches the former bucket after a move. Without it, only the hosts can show that move to a restore.
-    pub store_connector: Option<StoreConnector>,
+    /// Makes every cold resume wait until its activation is archived. Then no resume is stale even if all
+    /// replicas' disks go back unnoticed while the VM's host is silent. Off by default, because it adds
+    /// the archive's lag to each cold resume, and stops cached resumes in an outage of the store. Turn it
+    /// on if the replicas' disks can be reverted together, as by a hypervisor. The leader's value applies.
+    /// See `journal/archive-waits.md`.
+    pub awaits_activations: bool,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
@@ -147,6 +156,11 @@ impl Coordinator {
         self.node.is_ready()
     }
 
+    /// Returns the end of the archived log, as far as this replica knows.
+    pub fn get_archive_position(&self) -> Option<ArchivePosition> {
+        self.node.archive.get_end().map(|end| end.position)
+    }
+
     /// Returns whether the replica believes that it is the leader.
     pub fn is_leader(&self) -> bool {
         self.node.is_leader()
@@ -168,6 +182,9 @@ impl Coordinator {
 /// Runs the work that needs the cluster's id.
 async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     let cluster = initialization::initialize_cluster(&node).await;
+    let archived_log = node
+        .archived_log
+        .get_or_init(|| Archive::new(node.runtime.clone(), store.clone(), &cluster));
     let verifier = verification::Verifier::new(
         &node,
         &*node,
@@ -183,6 +200,11 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     );
     let engine = node.engine.get_or_init(|| engine).clone();
     let engines = [&engine, &verifier.engine, &verifier.retry_engine];
+    // It wakes at each commit, which would poll every loop below.
+    let _archiver = node.runtime.spawn({
+        let (node, archived_log, engine) = (node.clone(), archived_log.clone(), engine.clone());
+        async move { controllers::archive::run_archiver(&node, &archived_log, &engine).await }
+    });
     futures::join!(
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),
@@ -192,13 +214,10 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.verify_reported_templates(),
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
-        collection::sessions::run_collector(&node, &engine),
-        collection::records::remove_deleted_records(&node, &engine),
-        collection::records::sweep_removed_sessions(&node, &engine),
+        collection::run_collector(&node, &engine),
         store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
+        controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
-        collection::template_sweep::sweep_templates(&node, &engine),
-        collection::abandoned_uploads::sweep_unregistered_uploads(&node, &engine),
     );
 }

@@ -55,6 +55,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         "API requests that were refused at the limit of their class",
         node.admission.refusal_counts.clone(),
     );
+    registry.register(
+        "archive_lag_seconds",
+        "Time for which the archived log has not advanced although a command waits for it",
+        ConstGauge::new(node.archive.get_lag(node.runtime.now()).as_secs_f64()),
+    );
     let list_lost_hosts = || cluster.hosts().filter(|host| host.state() == HostState::Lost);
     let count_sessions_on_host = |host: &Host| {
         let sessions = cluster.list_sessions(None, Some(host.id()), None);
@@ -113,6 +118,11 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             node.admission.waiters.count_waiters() as u64,
         ),
         ("host_streams", "Open streams from hosts", node.host_streams.count_streams() as u64),
+        (
+            "archive_sequence",
+            "The sequence number of the last segment of the archived log",
+            node.archive.get_end().map_or(0, |end| end.position.sequence),
+        ),
         ("replica_term", "The highest Raft term that this replica has seen", status.term.0),
         (
             "replica_applied_index",

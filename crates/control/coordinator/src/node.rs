@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
 use axum::middleware::Next;
+use sandplane_archive::Archive;
 use sandplane_consensus::StartError;
 use sandplane_lifecycle::{Epoch, SessionId};
 use sandplane_protocol::ApiError;
@@ -31,6 +32,8 @@ pub(crate) struct Node {
     pub(crate) admission: Admission,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
+    /// Set before `engine`.
+    pub(crate) archived_log: OnceLock<Archive>,
     pub(crate) host_streams: HostStreams,
     pub(crate) resume_times: ResumeTimes,
     pub(crate) collection: CollectionStatus,
@@ -51,6 +54,7 @@ impl Node {
         Ok(Self {
             admission: Admission::new(&config),
             engine: OnceLock::new(),
+            archived_log: OnceLock::new(),
             host_streams: HostStreams::new(),
             resume_times: ResumeTimes::new(runtime.now()),
             collection: CollectionStatus::default(),

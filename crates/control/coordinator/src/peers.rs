@@ -9,12 +9,15 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use futures::future::join_all;
+use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::ReplicaStatus;
 use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 use serde::{Deserialize, Serialize};
 
+use crate::controllers::archive::exchange::ExchangeArchiveEnd;
+use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::log_check::GetCheckStage;
@@ -66,6 +69,9 @@ impl PeerQuery for GetStatus {
             is_leader: node.replica.leader_term().is_some(),
             is_ready: node.can_commit(),
             is_store_failing: node.recovery.is_store_failing.load(Ordering::Relaxed),
+            archive_lag_millis: node.archive.get_lag(node.runtime.now()).as_millis() as u64,
+            is_store_sealed: node.read(|state| state.get_seal_index().is_some()),
+            is_collection_failing: node.collection.is_failing(),
             term: progress.term.0,
             applied_index: progress.applied_index.0,
         };
@@ -76,9 +82,11 @@ impl PeerQuery for GetStatus {
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
+        .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
+        .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))
@@ -88,6 +96,13 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())
+}
+
+async fn exchange_archive_end(
+    State(node): State<Arc<Node>>,
+    Message(request): Message<ExchangeArchiveEnd>,
+) -> Message<Option<ArchiveEnd>> {
+    Message(request.answer(&node).await)
 }
 
 async fn answer_query<Q: PeerQuery>(

@@ -11,9 +11,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{Instant, ResumeStage, SessionId, SessionState};
 use sandplane_protocol::rpc::Rpc;
-use serde::{Deserialize, Serialize};
 
 use crate::changes::WorkSet;
 use crate::node::Node;
@@ -78,19 +78,21 @@ pub(crate) struct ResumeTimes {
 }
 
 /// One replica's samples of the last [`WINDOW`].
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct RecentResumes {
+    #[tag(1)]
     pub(crate) durations: Vec<Duration>,
     /// Whether the replica has run for the whole window.
+    #[tag(2)]
     pub(crate) is_complete: bool,
 }
 
 /// Has the session and the age of each resume that waits for a drain.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct AnnounceDrainWaits(Vec<(SessionId, Duration)>);
 
 impl Rpc for AnnounceDrainWaits {
-    const PATH: &'static str = "/node/v1/drain-waits";
+    const PATH: &'static str = "/node/v5/drain-waits";
     type Reply = ();
 }
 

@@ -15,6 +15,7 @@ mod javascript;
 mod lifecycle;
 mod listing;
 mod options;
+mod python;
 mod response_length;
 mod sandbox;
 mod session_cache;
@@ -35,6 +36,7 @@ use sandplane_runtime::Runtime;
 use crate::confirmation::PendingConfirmations;
 use crate::credentials::Credentials;
 use crate::error::E2bError;
+pub use crate::python::is_python_stream;
 use crate::session_cache::SessionCache;
 
 struct Adapter {

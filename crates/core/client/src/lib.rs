@@ -37,6 +37,7 @@ mod guest_route;
 mod inspection;
 mod resume;
 mod rollback_watch;
+mod store;
 mod wait;
 
 pub use client::Client;

@@ -179,7 +179,7 @@ impl NumberedFields {
         let members: Vec<_> = required.iter().map(|field| &field.member).collect();
         let types = required.iter().map(|field| &field.value_type);
         let defaults = optional.iter().map(|field| &field.member).chain(&self.skipped);
-        (!members.is_empty()).then(|| {
+        matches!(members.first(), Some(Member::Named(_))).then(|| {
             quote! {
                 #[allow(dead_code, clippy::too_many_arguments)]
                 impl #name {

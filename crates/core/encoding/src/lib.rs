@@ -13,7 +13,7 @@
 //! | `#[tag(skip)]` | field | Not encoded, and decoded as its default |
 //! | `#[reserved_tags(N, ..)]` | type | The tags of removed fields or variants |
 //!
-//! The fields of a tuple variant with several are required, and have the tags 1, 2 and so on.
+//! Unnamed fields are required, and have the tags 1, 2 and so on.
 //!
 //! ```
 //! use sandplane_encoding::Numbered;

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, RecordHint, SessionId, SessionLineage,
-    SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
+    SessionLineage, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -125,12 +125,23 @@ pub struct Assignment {
     /// Whether the VM may run only once the store has `rollback_hint`.
     #[tag(24)]
     pub is_rollback_unconfirmed: bool,
+    /// The host neither runs nor destroys the VM until the log is archived up to this index (R29).
+    #[tag(25)]
+    pub required_index: LogIndex,
+    /// Whether the entry that recorded `saved` is not known to be archived.
+    #[tag(26)]
+    pub is_save_unarchived: bool,
 }
 
 impl Assignment {
     /// Returns the id of the saved snapshot.
     pub fn saved_id(&self) -> Option<SnapshotId> {
         self.saved.as_ref().and_then(SnapshotRef::snapshot_id)
+    }
+
+    /// Returns whether the VM waits for an entry after `previous_index`, up to `archived_index`.
+    pub fn is_released_between(&self, previous_index: LogIndex, archived_index: LogIndex) -> bool {
+        previous_index < self.required_index && self.required_index <= archived_index
     }
 
     /// Returns the epoch at which the VM's present eviction or deferred drain began.
@@ -174,6 +185,9 @@ pub struct AssignmentUpdate {
     /// The changed assignments.
     #[tag(3)]
     pub assignments: Vec<Arc<Assignment>>,
+    /// It counts even if the update is outdated or empty.
+    #[tag(4)]
+    pub log: LogStatus,
 }
 
 impl AssignmentUpdate {

@@ -8,6 +8,7 @@
 //! [`LeaseTimers`] and [`HostLease`] are the two sides of a host's lease. `docs/architecture.md`
 //! argues from these types why each promise holds.
 
+mod archive_position;
 mod assignment;
 mod cluster;
 mod counters;
@@ -16,6 +17,7 @@ mod host_lease;
 mod lease_timers;
 mod legacy;
 mod lineage;
+mod log_status;
 mod names;
 mod snapshot;
 mod spec;
@@ -24,14 +26,16 @@ mod time;
 mod timeouts;
 mod vm;
 
+pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::{
-    Accepted, BindingBasis, CallId, CatalogCommand, ClusterState, Command, Effect, FoundManifest,
-    FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand, Lease, LeaseId, LeaseState,
-    NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand, RecoveryPhase,
-    RecoveryStep, Refusal, Registration, ResumeFence, ResumeOptions, ResumeStage, Retention,
-    RulesVersion, SavedSnapshot, SearchResult, Session, SessionCommand, SessionEvent, SessionSpec,
-    StartFailure, StoreCommand, StoreId, Template, TemplateDamage, VmInventory,
+    Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
+    Command, Effect, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand,
+    InvalidTimelineId, Lease, LeaseId, LeaseState, NewSession, Outcome, PlacementCommand,
+    RecordHint, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal, Registration, ResumeFence,
+    ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, SearchResult, Session,
+    SessionCommand, SessionEvent, SessionSpec, StartFailure, StoreCommand, StoreId, Template,
+    TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{
@@ -42,6 +46,7 @@ pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
+pub use log_status::LogStatus;
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
@@ -53,5 +58,6 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UploadPlan, UploadPriority, VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UploadPlan, UploadPriority, VmEvidence,
+    VmMachine,
 };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use crate::LeaseState;
 
@@ -68,16 +68,20 @@ pub struct InvalidTimeout {
 }
 
 /// The cluster's timeouts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
 pub struct Timeouts {
     /// A VM without activity for this long is evicted.
+    #[tag(1)]
     pub idle_timeout: Duration,
     /// A host that is silent for this long gets no new VMs.
+    #[tag(2)]
     pub suspect_timeout: Duration,
     /// A host freezes its VMs this long after it sent its last answered heartbeat. A host agent
     /// keeps the value that was in force when it started.
+    #[tag(3)]
     pub lease_duration: Duration,
     /// The sessions of a host that is silent for this long settle without it.
+    #[tag(4)]
     pub host_lost_timeout: Duration,
 }
 

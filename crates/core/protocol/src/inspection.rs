@@ -144,6 +144,15 @@ pub struct ReplicaStatus {
     /// Whether it cannot read the cluster's marker in its object store.
     #[serde(default)]
     pub is_store_failing: bool,
+    /// For how long the archived log has not advanced although a command waits for it.
+    #[serde(default)]
+    pub archive_lag_millis: u64,
+    /// Whether its timeline is sealed for a bucket move.
+    #[serde(default)]
+    pub is_store_sealed: bool,
+    /// Whether its listings or deletes of unreferenced objects keep failing.
+    #[serde(default)]
+    pub is_collection_failing: bool,
     /// The highest Raft term that it has seen.
     pub term: u64,
     /// The last log index that it has applied.

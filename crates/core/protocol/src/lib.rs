@@ -16,6 +16,7 @@ pub mod response_fence;
 pub mod resume_fence;
 pub mod rpc;
 pub mod server;
+pub mod store;
 pub mod stream;
 mod token_set;
 pub mod tunnel;

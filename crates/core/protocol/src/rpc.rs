@@ -24,8 +24,8 @@ pub(crate) const RELEASE_MISMATCH_HINT: &str = "; one of the two nodes runs anot
 
 /// A request from one node to another.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
-    /// The request's path, such as `/node/v3/register`. The version covers the encoding of the
-    /// request and of its reply.
+    /// The request's path, such as `/node/v5/register`. A request and its reply gain numbered
+    /// fields under the same path (R28).
     const PATH: &'static str;
     /// The reply to the request.
     type Reply: Serialize + DeserializeOwned + Send;

@@ -39,17 +39,24 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         deferred_drain_epoch: None,
         awaits_drain_readiness: false,
         is_rewrite_required: false,
-        is_verification_required: false,
         absent_in: None,
         vm_reboot_count: 0,
         rollback_hint: None,
         is_rollback_unconfirmed: false,
+        required_index: Default::default(),
+        is_save_unarchived: false,
         suspended_eviction: None,
         pending_checkpoint: Some(index),
         resume_index: index,
     };
     let assignments = vec![assignment.into(); 2];
-    let update = AssignmentUpdate { since_index: index, index, assignments };
+    let archived = ArchivePosition { timeline: StoreId::FIRST, sequence: 1, index };
+    let log = LogStatus {
+        timeline: Some(archived.timeline),
+        archived: Some(archived),
+        commit_index: index,
+    };
+    let update = AssignmentUpdate { since_index: index, index, assignments, log };
     let event = VmEvent::RestoreFailed(RestoreFailure {
         kind: RestoreFailureKind::DamagedRead,
         message: "x".into(),
@@ -87,7 +94,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     };
     fuzz_message(ReplicaMessage::Reply(id, Ok(HostReply::Heartbeat(reply))));
     fuzz_message(ReplicaMessage::Assignments(update.clone()));
-    fuzz_message(RegisterReply::Registered { identity, timeouts, update });
+    fuzz_message(RegisterReply::Registered { identity, timeouts, update: update.into() });
     fuzz_message(vec![VmKey { cluster, session, vm }]);
     Ok(())
 }

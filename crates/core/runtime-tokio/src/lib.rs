@@ -12,6 +12,7 @@ mod connections;
 mod connector;
 mod disk;
 mod hardware_clock;
+mod http2;
 mod request_body;
 mod s3;
 mod s3_http;
@@ -32,6 +33,7 @@ use std::sync::Arc;
 pub use clock::read_boot_clock;
 pub use connections::get_connection_limit;
 pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
+pub use http2::Http2Options;
 pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
 use sandplane_runtime::Runtime;
 pub use server::{

@@ -5,21 +5,23 @@ use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use http::Uri;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore as _, PutOptions, RetryConfig};
+use object_store::{GetOptions, ObjectStore as _, PutMode, PutOptions, RetryConfig};
 use parking_lot::Mutex;
 use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, PutObserver, StoreError};
 use url::Url;
 
 use crate::s3_http::S3HttpClient;
+use crate::s3_response::is_not_implemented;
 use crate::s3_upload::{RepeatPacer, upload_with_repeats};
 use crate::tls::TlsError;
 use crate::transport::{format_causes, list_causes};
@@ -139,6 +141,10 @@ pub struct InvalidS3Config(String);
 #[derive(Clone)]
 pub struct S3Store {
     bucket: AmazonS3,
+    /// Like `bucket`, and sends one `DeleteObject` for each key.
+    single_delete_bucket: AmazonS3,
+    /// Whether the store has refused `DeleteObjects` as not implemented.
+    lacks_batch_delete: Arc<AtomicBool>,
     http_client: S3HttpClient,
     pacer: Arc<RepeatPacer>,
     config: Arc<S3Config>,
@@ -164,8 +170,17 @@ impl S3Store {
         if let Some(session_token) = config.credentials.session_token {
             builder = builder.with_token(session_token);
         }
-        let bucket = builder.build().map_err(|error| InvalidS3Config(error.to_string()))?;
-        Ok(Self { bucket, http_client, pacer: Arc::default(), config: saved_config })
+        let build_client = |builder: AmazonS3Builder| {
+            builder.build().map_err(|error| InvalidS3Config(error.to_string()))
+        };
+        Ok(Self {
+            bucket: build_client(builder.clone())?,
+            single_delete_bucket: build_client(builder.with_disable_bulk_delete(true))?,
+            lacks_batch_delete: Arc::default(),
+            http_client,
+            pacer: Arc::default(),
+            config: saved_config,
+        })
     }
 
     /// Reads the CA certificates again for later requests. After an error nothing has changed.
@@ -207,6 +222,13 @@ impl ObjectStore for S3Store {
         upload_with_repeats(&self.http_client, &self.pacer, data.len(), create_attempt).await
     }
 
+    /// Sends no repeat, which would race the original for the key.
+    async fn create(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let result =
+            self.bucket.put_opts(&parse_key(key)?, data.into(), PutMode::Create.into()).await;
+        result.map(drop).map_err(convert_error)
+    }
+
     async fn start_get(
         &self,
         key: &str,
@@ -237,9 +259,28 @@ impl ObjectStore for S3Store {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
-        let results = self.bucket.delete_stream(stream::iter(paths).map(Ok).boxed());
-        results.map_ok(drop).try_collect().await.map_err(convert_error)
+        if !self.lacks_batch_delete.load(Ordering::Relaxed) {
+            match delete_paths(&self.bucket, paths.clone()).await {
+                Err(error) if is_not_implemented(&error) => {}
+                result => return result,
+            }
+        }
+        delete_paths(&self.single_delete_bucket, paths).await?;
+        self.lacks_batch_delete.store(true, Ordering::Relaxed);
+        Ok(())
     }
+}
+
+async fn delete_paths(bucket: &AmazonS3, paths: Vec<Path>) -> Result<(), StoreError> {
+    let mut results = bucket.delete_stream(stream::iter(paths).map(Ok).boxed());
+    while let Some(result) = results.next().await {
+        match result.map_err(convert_error) {
+            // Google Cloud Storage answers the `DeleteObject` of a missing object with 404.
+            Ok(_) | Err(StoreError::NotFound) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Converts `key` unchanged. `Path::from` would escape characters, and `Path::parse` alone would

@@ -23,7 +23,9 @@ pub(crate) fn check_response(
     response: &Response<Bytes>,
 ) -> Result<(), StoreError> {
     let body = response.body();
-    if !response.status().is_success() {
+    if response.status() == StatusCode::PRECONDITION_FAILED && method == Method::PUT {
+        Err(StoreError::AlreadyExists)
+    } else if !response.status().is_success() {
         Err(classify_error_response(response))
     } else if method == Method::POST {
         check_batch_delete(&String::from_utf8_lossy(body))
@@ -50,6 +52,13 @@ pub(crate) fn classify_error_response(response: &Response<Bytes>) -> StoreError 
             if is_denied { StoreError::Denied(message) } else { StoreError::Failed(message) }
         }
     }
+}
+
+/// Returns whether `error` reports an operation that the store does not implement.
+pub(crate) fn is_not_implemented(error: &StoreError) -> bool {
+    const MARKERS: [&str; 3] =
+        ["HTTP status 501", "HTTP status 405", "<Code>NotImplemented</Code>"];
+    matches!(error, StoreError::Failed(message) if MARKERS.iter().any(|marker| message.contains(marker)))
 }
 
 /// Returns the start of an error document. The fields after its message can echo the session token.

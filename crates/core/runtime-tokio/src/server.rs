@@ -1,4 +1,4 @@
-//! The HTTP/1.1 server.
+//! The HTTP server.
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,9 +27,10 @@ use tower::ServiceExt;
 use crate::connections::{
     ConnectionTable, LastUse, get_connection_limit, get_first_reserved_descriptor,
 };
+use crate::http2::{self, Http2Options};
 use crate::request_body::TimedBody;
 use crate::socket::{SharedStream, SocketHandle};
-use crate::tls::{ServerCertificate, is_node_client_hello};
+use crate::tls::{HTTP2_PROTOCOL, ServerCertificate, is_node_client_hello};
 use crate::transport::list_causes;
 
 /// A client sends this request header to say that it accepts any number of interim responses.
@@ -80,6 +81,9 @@ fn describe_listen_error(address: SocketAddr, error: io::Error) -> io::Error {
 pub struct ServerOptions {
     /// With a certificate, the server accepts only TLS.
     pub certificate: Option<ServerCertificate>,
+    /// With these, a TLS client may choose HTTP/2. Nodes do not offer it, because they limit their
+    /// requests by their connections.
+    pub http2: Option<Http2Options>,
     /// Limit on the TLS handshake, on an idle connection together with its next request head, on
     /// each gap in a request body, and on response data that the client does not read.
     pub client_timeout: Duration,
@@ -92,7 +96,12 @@ pub struct ServerOptions {
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { certificate: None, client_timeout: DEFAULT_CLIENT_TIMEOUT, client_runtime: None }
+        Self {
+            certificate: None,
+            http2: None,
+            client_timeout: DEFAULT_CLIENT_TIMEOUT,
+            client_runtime: None,
+        }
     }
 }
 
@@ -181,6 +190,12 @@ fn create_tls_required_router() -> Router {
     Router::new().fallback((StatusCode::BAD_REQUEST, headers, TLS_REQUIRED_BODY))
 }
 
+enum Protocol {
+    /// With a reporter if the connection is plaintext.
+    Http1(Option<ProgressReporter>),
+    Http2(Http2Options),
+}
+
 struct Connection {
     router: Router,
     options: Arc<ServerOptions>,
@@ -224,20 +239,24 @@ impl Connection {
         let socket = stream.create_handle();
         let Some(certificate) = &self.options.certificate else {
             let reporter = ProgressReporter(socket.clone());
-            return self.serve_requests(stream, socket, Some(reporter)).await;
+            return self.serve_requests(stream, socket, Protocol::Http1(Some(reporter))).await;
         };
         if !is_tls {
             self.router = create_tls_required_router();
-            return self.serve_requests(stream, socket, None).await;
+            return self.serve_requests(stream, socket, Protocol::Http1(None)).await;
         }
         let abort = stream.prepare_tls_abort();
-        let handshake = certificate.create_acceptor().accept(stream);
+        let handshake = certificate.create_acceptor(self.options.http2.is_some()).accept(stream);
         let stream = tokio::select! {
             biased;
             result = tokio::time::timeout(self.options.client_timeout, handshake) => result??,
             _ = &mut self.close_signal => return Ok(()),
         };
-        let result = Box::pin(self.serve_requests(stream, socket, None)).await;
+        let protocol = match stream.get_ref().1.alpn_protocol().zip(self.options.http2) {
+            Some((HTTP2_PROTOCOL, options)) => Protocol::Http2(options),
+            _ => Protocol::Http1(None),
+        };
+        let result = Box::pin(self.serve_requests(stream, socket, protocol)).await;
         // TCP's user timeout bounds this write.
         result.and(abort.await)
     }
@@ -246,7 +265,7 @@ impl Connection {
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         socket: SocketHandle,
-        reporter: Option<ProgressReporter>,
+        protocol: Protocol,
     ) -> io::Result<()> {
         let Self { router, options, last_use, close_signal } = self;
         let client_timeout = options.client_timeout;
@@ -254,7 +273,11 @@ impl Connection {
         let is_tls = options.certificate.is_some();
         let failure = ConnectionFailure::default();
         let (service_socket, service_failure) = (socket.clone(), failure.clone());
-        let service = service_fn(move |mut request: http::Request<Incoming>| {
+        let (reporter, http2_options) = match protocol {
+            Protocol::Http1(reporter) => (reporter, None),
+            Protocol::Http2(options) => (None, Some(options)),
+        };
+        let handle_request = move |mut request: http::Request<Incoming>| {
             last_use.update();
             // The close of the connection can delimit an HTTP/1.0 response, so a cut one would look complete.
             if request.version() < Version::HTTP_11
@@ -279,11 +302,27 @@ impl Connection {
             let permit = BodyPausePermit::default();
             request.extensions_mut().insert(permit.clone());
             router.clone().oneshot(request.map(|body| TimedBody::new(body, client_timeout, permit)))
-        });
+        };
+        let record_error = |error: &io::Error| {
+            if is_connection_lost(error) {
+                failure.record_failure();
+            }
+        };
+        if let Some(options) = http2_options {
+            return Box::pin(http2::serve_connection(
+                stream,
+                handle_request,
+                options,
+                client_timeout,
+                close_signal,
+                record_error,
+            ))
+            .await;
+        }
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(client_timeout)
-            .serve_connection(TokioIo::new(stream), service)
+            .serve_connection(TokioIo::new(stream), service_fn(handle_request))
             .with_upgrades();
         let mut connection = pin!(connection);
         let serve = async {
@@ -299,10 +338,7 @@ impl Connection {
             result = serve => result.map_err(io::Error::other),
             error = wait_for_socket_error(&socket, get_probe_interval(client_timeout)) => Err(error),
         };
-        if result.as_ref().is_err_and(is_connection_lost) {
-            failure.record_failure();
-        }
-        result
+        result.inspect_err(record_error)
     }
 }
 

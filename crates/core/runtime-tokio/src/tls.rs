@@ -16,6 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::transport::list_causes;
 
 pub(crate) const HTTP_PROTOCOL: &[u8] = b"http/1.1";
+pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// An ALPN name that no server selects. A client offers it to mark a connection between nodes.
 pub(crate) const NODE_PROTOCOL: &[u8] = b"sandplane-node";
 
@@ -81,8 +82,12 @@ impl ServerCertificate {
         Ok(())
     }
 
-    pub(crate) fn create_acceptor(&self) -> TlsAcceptor {
-        self.config.read().clone().into()
+    pub(crate) fn create_acceptor(&self, offers_http2: bool) -> TlsAcceptor {
+        let mut config = self.config.read().clone();
+        if offers_http2 {
+            Arc::make_mut(&mut config).alpn_protocols.insert(0, HTTP2_PROTOCOL.to_vec());
+        }
+        config.into()
     }
 }
 

@@ -41,6 +41,7 @@ async fn requests_to_a_silent_server_fail() {
     let (_listener, client) = create_listener_and_client(Duration::from_millis(100));
     assert!(is_stalled(&client.put("key", "small".into()).await));
     assert!(is_stalled(&client.put("key", vec![0; 32 << 20].into()).await));
+    assert!(is_stalled(&client.create("key", "small".into()).await));
     assert!(is_stalled(&client.get("key", None).await));
     assert!(is_stalled(&client.list("a/", None).await));
     assert!(is_stalled(&client.delete(&["key".to_owned()]).await));
@@ -284,4 +285,43 @@ async fn open_put_reports_only_its_own_acknowledged_bytes() {
         byte_count = report.await.unwrap().unwrap();
     }
     assert!(byte_count < OBJECT_BYTES as u64, "{byte_count}");
+}
+
+#[tokio::test]
+async fn create_distinguishes_an_existing_object_from_a_conflict() {
+    let create_with_status = async |status: StatusCode| {
+        let router = Router::new().fallback(async move |headers: http::HeaderMap| {
+            assert_eq!(headers[header::IF_NONE_MATCH], "*");
+            status
+        });
+        start_server(router, Duration::from_secs(60)).create("key", "data".into()).await
+    };
+    let result = create_with_status(StatusCode::PRECONDITION_FAILED).await;
+    assert_eq!(result, Err(StoreError::AlreadyExists));
+    let result = create_with_status(StatusCode::CONFLICT).await;
+    assert!(
+        matches!(&result, Err(StoreError::Failed(cause)) if cause.contains("409")),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn store_without_batch_delete_gets_single_deletes() {
+    let [batch_count, single_count] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let counters = (batch_count.clone(), single_count.clone());
+    let router = Router::new().fallback(async move |method: http::Method| {
+        if method == http::Method::POST {
+            counters.0.fetch_add(1, Ordering::SeqCst);
+            return (StatusCode::BAD_REQUEST, "<Error><Code>NotImplemented</Code></Error>");
+        }
+        match counters.1.fetch_add(1, Ordering::SeqCst) {
+            0 => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>"),
+            _ => (StatusCode::NO_CONTENT, ""),
+        }
+    });
+    let client = start_server(router, Duration::from_secs(60));
+    for _ in 0..2 {
+        client.delete(&["a".to_owned(), "b".to_owned()]).await.unwrap();
+    }
+    assert_eq!([batch_count, single_count].map(|count| count.load(Ordering::SeqCst)), [1, 4]);
 }

@@ -1,4 +1,4 @@
-//! The subset of S3 that snapshots use.
+//! The subset of S3 that snapshots and the archived log use.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +17,9 @@ pub enum StoreError {
     /// The object does not exist.
     #[error("object not found")]
     NotFound,
+    /// The key of a [`ObjectStore::create`] has an object.
+    #[error("object already exists")]
+    AlreadyExists,
     /// The range starts at or after the end of the object.
     #[error("range starts after the end of the object")]
     InvalidRange,
@@ -73,6 +76,12 @@ pub trait ObjectStore: Send + Sync {
         _: PutObserver,
     ) -> Result<(), StoreError> {
         self.put(key, data).await
+    }
+    /// Like [`Self::put`], but fails with [`StoreError::AlreadyExists`] if `key` has an object, which
+    /// an earlier failed call may have stored. A conflict with a concurrent write is
+    /// [`StoreError::Failed`]. Some stores ignore the condition, and replace the object.
+    async fn create(&self, key: &str, _: Bytes) -> Result<(), StoreError> {
+        Err(StoreError::Denied(format!("this client cannot create {key} conditionally")))
     }
     /// Requests the non-empty `range` of an object, or all of it, and returns at the first byte of
     /// the response. A range is cut at the object's end. The body is unverified: it can be corrupt

@@ -9,11 +9,11 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
-    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, Observation, SessionId,
-    Timeouts, VmId, VmKey, VmMachine, VmSize,
+    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, LogStatus, Observation,
+    SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
 };
 use sandplane_protocol::RequestLimit;
-use sandplane_protocol::node::HostIdentity;
+use sandplane_protocol::node::{HostIdentity, LogPosition};
 use sandplane_runtime::{Runtime, Task};
 use sandplane_snapshot::{SnapshotEngine, UploadHandle};
 use sandplane_vm::{PageSets, Vm, VmDriver};
@@ -51,8 +51,10 @@ pub(crate) struct Host {
     pub(crate) changed_vms: ChangedVms,
     /// Signals that a new lease period has started.
     pub(crate) lease_signal: Notify,
-    /// Signals that an assignment update was applied, or that the trusted store id has changed.
+    /// Signals a change of what the file `log-position` holds.
     pub(crate) assignment_signal: Notify,
+    /// Signals each completed write of that file.
+    pub(crate) position_signal: Notify,
     pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
@@ -69,6 +71,14 @@ pub(crate) struct HostState {
     pub(crate) is_heartbeat_failing: bool,
     /// Index of the latest applied assignment update.
     pub(crate) applied_index: LogIndex,
+    /// The latest status that this agent or its predecessors have received.
+    pub(crate) log: LogStatus,
+    /// The archived index for which the VMs wait. Unlike `log`, it has nothing from before a recovery.
+    pub(crate) archived_index: LogIndex,
+    /// Whether a recovery has replaced the log whose indexes the assignments name.
+    pub(crate) is_log_replaced: bool,
+    /// The timeline in the file `log-position`.
+    pub(crate) stored_timeline: Option<TimelineId>,
     /// The answer to a `GetTrustedStoreId`.
     pub(crate) trusted_store_id: Option<TrustedId>,
     /// Whether no read of the previous agent's `log-position` has completed yet.
@@ -123,6 +133,10 @@ impl Host {
             timeouts: registration.timeouts,
             is_heartbeat_failing: false,
             applied_index: LogIndex::default(),
+            log: LogStatus::default(),
+            archived_index: LogIndex::default(),
+            is_log_replaced: false,
+            stored_timeline: None,
             trusted_store_id: None,
             is_position_unread: true,
             foreign_store_ids: Vec::new(),
@@ -137,6 +151,7 @@ impl Host {
             changed_vms: ChangedVms::default(),
             lease_signal: Notify::new(),
             assignment_signal: Notify::new(),
+            position_signal: Notify::new(),
             latest_starts: LatestStarts::default(),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
@@ -166,6 +181,7 @@ impl Host {
 
     /// Applies `update` unless it is outdated.
     pub(crate) fn apply_update(self: &Arc<Self>, state: &mut HostState, update: AssignmentUpdate) {
+        self.record_log_status(state, &update.log);
         if !update.follows(state.applied_index) {
             return;
         }
@@ -189,6 +205,36 @@ impl Host {
         }
     }
 
+    /// Merges `log`, and wakes the VMs that have waited for its archived index.
+    pub(crate) fn record_log_status(&self, state: &mut HostState, log: &LogStatus) {
+        let (previous_log, previous_index) = (state.log, state.archived_index);
+        state.log.merge_status(log);
+        if state.log != previous_log {
+            self.assignment_signal.notify_one();
+        }
+        if log.get_archived_index() <= previous_index || state.is_log_replaced {
+            return;
+        }
+        state.archived_index = log.get_archived_index();
+        for slot in state.vms.values() {
+            let is_released = slot.machine.lock().assignment().is_some_and(|assignment| {
+                assignment.is_released_between(previous_index, state.archived_index)
+            });
+            if is_released {
+                slot.task_signal.notify_one();
+                self.changed_vms.insert(&slot.key);
+            }
+        }
+    }
+
+    pub(crate) fn get_log_position(&self, state: &HostState) -> LogPosition {
+        LogPosition {
+            identity: self.identity.clone(),
+            applied_index: state.applied_index,
+            log: state.log,
+        }
+    }
+
     /// Extends the lease. The caller has applied the assignments that came with the grant.
     pub(crate) fn extend_lease(&self, state: &mut HostState, sent_at: Instant) {
         let now = self.runtime.now();
@@ -209,6 +255,7 @@ impl Host {
             now: self.runtime.now(),
             incarnation: self.identity.incarnation,
             lease: state.lease,
+            archived_index: state.archived_index,
             idle_timeout: state.timeouts.idle_timeout,
             eviction_grace_period: self.config.eviction_grace_period,
             checkpoints: self.config.checkpoints,

@@ -128,7 +128,8 @@ impl Agent {
         data_disk: Arc<dyn Disk>,
     ) -> Self {
         let registered = Arc::new(OnceLock::new());
-        let router = server::create_router(&config, &runtime, registered.clone());
+        let router =
+            server::create_router(&config, &runtime, registered.clone(), data_disk.clone());
         let task = runtime.spawn(run_agent(
             config,
             runtime.clone(),

@@ -8,15 +8,16 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostHealth, VmKey};
 use sandplane_protocol::node::{
-    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX,
+    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, GetHostEvidence,
     GetTrustedStoreId, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::server::{encode_metrics, finish_router};
 use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
-use sandplane_runtime::{Request, Response, Runtime};
+use sandplane_runtime::{Disk, Request, Response, Runtime};
 
+use crate::coordinator::evidence::{EvidenceSources, get_host_evidence};
 use crate::coordinator::log_position::TrustedId;
 use crate::host::Host;
 use crate::{HostConfig, metrics, proxy};
@@ -28,7 +29,10 @@ pub(crate) fn create_router(
     config: &HostConfig,
     runtime: &Runtime,
     registered: Registered,
+    data_disk: Arc<dyn Disk>,
 ) -> Router {
+    let sources =
+        EvidenceSources { host_id: config.id.clone(), registered: registered.clone(), data_disk };
     let metrics_tokens = [config.metrics_tokens.clone(), config.host_tokens.clone()];
     let require_metrics_token = from_fn_with_state(metrics_tokens, require_any_token);
     let router = Router::new()
@@ -38,6 +42,7 @@ pub(crate) fn create_router(
         .route(GetTrustedStoreId::PATH, post(get_trusted_store_id))
         .route(FindStoreChallenge::PATH, post(find_store_challenge))
         .route(ConfirmChallengeMiss::PATH, post(confirm_challenge_miss))
+        .route(GetHostEvidence::PATH, post(get_host_evidence).with_state(sources))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use sandplane_lifecycle::{SessionId, SnapshotId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{SessionId, SnapshotId, SnapshotRef};
 use sandplane_testpoint::is_bug_planted;
 
-use crate::format::keys::parse_object_name;
 use crate::store::requests::Operation;
 use crate::{DeleteError, RestoreError, SnapshotEngine, StallError};
 
@@ -59,28 +58,6 @@ impl SnapshotEngine {
             return Err(DeleteError::ForeignKey(key.clone()));
         }
         Ok(self.delete_keys(keys).await?)
-    }
-
-    /// Deletes the packs and manifests of every other upload with the name of the `registered`
-    /// template, unless the store has the record of a restore.
-    pub async fn delete_other_template_uploads(
-        &self,
-        registered: &SnapshotOrigin,
-    ) -> Result<(), DeleteError> {
-        let SnapshotOrigin::Template { name, .. } = registered else { return Ok(()) };
-        let prefix = self.shared.keys.format_template_prefix(name);
-        let kept_prefix = self.shared.keys.format_writer_prefix(registered);
-        let is_abandoned = |key: &String| {
-            !key.starts_with(&kept_prefix)
-                && matches!(parse_object_name(key), Some((_, "pack" | "manifest")))
-        };
-        let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
-        let keys: Vec<_> = lengths.into_keys().filter(is_abandoned).collect();
-        // A cluster that was restored from this one may have registered a listed upload.
-        if !keys.is_empty() && self.list_counter_floors().await?.is_empty() {
-            self.delete_keys(&keys).await?;
-        }
-        Ok(())
     }
 
     pub(crate) async fn delete_keys(&self, keys: &[String]) -> Result<(), StallError> {

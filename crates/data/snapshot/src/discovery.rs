@@ -10,10 +10,10 @@ use sandplane_lifecycle::{
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::is_bug_planted;
 
-use crate::corruption::ReadTarget;
 use crate::format::keys::{parse_object_name, parse_writer};
 use crate::format::manifest::Manifest;
 use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
+use crate::read::ReadTarget;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::tombstones::TombstoneFloors;

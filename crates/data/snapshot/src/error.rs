@@ -22,10 +22,10 @@ pub enum UploadError {
 /// Reading a snapshot failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
-    /// This node repeatedly read an object of this cluster's store as missing or damaged. The message
-    /// names it. Other nodes may read it intact.
-    #[error("{0}")]
-    Corrupt(String),
+    /// This node repeatedly read an object of this cluster's store as missing or damaged.
+    /// Other nodes may read it intact.
+    #[error(transparent)]
+    Corrupt(Box<CorruptObject>),
     /// The store is unavailable. This says nothing about the snapshot.
     #[error(transparent)]
     Stalled(#[from] StallError),
@@ -42,14 +42,27 @@ pub enum RestoreError {
 
 impl RestoreError {
     pub(crate) fn from_corruption(origin: &SnapshotOrigin, key: &str, cause: &str) -> Self {
-        Self::Corrupt(match origin {
-            SnapshotOrigin::Session { session, .. } => {
-                format!("data of session {session} is corrupt: object {key}: {cause}")
-            }
-            SnapshotOrigin::Template { name, .. } => {
-                format!("template {name} is corrupt: object {key}: {cause}")
-            }
-        })
+        let (writer, key, cause) = (origin.clone(), key.to_owned(), cause.to_owned());
+        Self::Corrupt(Box::new(CorruptObject { writer, key, cause }))
+    }
+}
+
+/// An object of the store that is missing or damaged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} is corrupt: object {key}: {cause}", describe_owner(writer))]
+pub struct CorruptObject {
+    /// The capture or template upload that wrote it.
+    pub writer: SnapshotOrigin,
+    /// Its key.
+    pub key: String,
+    /// The defect that its reads showed.
+    pub cause: String,
+}
+
+fn describe_owner(writer: &SnapshotOrigin) -> String {
+    match writer {
+        SnapshotOrigin::Session { session, .. } => format!("data of session {session}"),
+        SnapshotOrigin::Template { name, .. } => format!("template {name}"),
     }
 }
 

@@ -103,31 +103,7 @@ impl SnapshotEngine {
         operation.retry(&key, || operation.probe_flag_object(&key)).await
     }
 
-    /// Records that the restore of a backup without a store id needed the operator's acceptance of this store.
-    pub async fn write_acceptance_marker(&self) -> Result<(), StallError> {
-        let key = self.shared.keys.format_acceptance_marker_key();
-        Operation::new(&self.shared).write_flag_object(&key).await
-    }
-
-    /// Returns whether the object of [`Self::write_acceptance_marker`] exists.
-    pub async fn find_acceptance_marker(&self) -> Result<bool, StallError> {
-        let (key, operation) =
-            (self.shared.keys.format_acceptance_marker_key(), Operation::new(&self.shared));
-        operation.retry(&key, || operation.probe_flag_object(&key)).await
-    }
-
-    /// Records that the committed `new_id` has replaced the set id. A store without the marker of the set id
-    /// is not the former one, or was erased, so nothing is written to it.
-    pub async fn write_move_record(&self, new_id: StoreId) -> Result<(), StallError> {
-        let key = format!("{}{new_id}", self.shared.keys.format_move_prefix());
-        let operation = Operation::new(&self.shared);
-        if operation.retry(&key, || operation.probe_marker()).await? {
-            operation.write_flag_object(&key).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns each `new_id` of [`Self::write_move_record`].
+    /// Returns the ids of the stores to which release e5be025f has moved the cluster from this one.
     pub async fn list_move_records(&self) -> Result<Vec<StoreId>, StallError> {
         let prefix = self.shared.keys.format_move_prefix();
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;

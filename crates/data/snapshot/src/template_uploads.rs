@@ -37,6 +37,12 @@ impl SnapshotEngine {
     ) -> Result<(), StallError> {
         let key = self.shared.keys.format_abandonment_key(name, upload_id);
         Operation::new(&self.shared).put_in_cluster_store(&key, b"abandoned\n").await?;
+        self.delete_template_upload(keys).await
+    }
+
+    /// Deletes the `keys` of an upload that this cluster cannot register, unless the store has the record of
+    /// a recovery. The recovered cluster may have registered it.
+    pub async fn delete_template_upload(&self, keys: &[String]) -> Result<(), StallError> {
         if self.list_counter_floors().await?.is_empty() {
             self.delete_keys(keys).await?;
         }

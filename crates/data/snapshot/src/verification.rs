@@ -3,8 +3,8 @@
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_runtime::CpuWork;
 
-use crate::corruption::ReadTarget;
 use crate::format::pack::verify_pack;
+use crate::read::ReadTarget;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine};

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_long;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +51,9 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_DELETED_RETENTION", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_DELETED_RETENTION))]
     deleted_retention: Duration,
+    /// Make every cold resume wait for the archived log; use it if all replicas' disks can be reverted together
+    #[arg(long, env = "SANDPLANE_ARCHIVE_ACTIVATIONS")]
+    archive_activations: bool,
     /// Limit on API requests that wait for a host, of which each class of open requests gets a
     /// fraction; at most a quarter of the open-file limit
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
@@ -65,11 +67,10 @@ pub(crate) struct CoordinatorArguments {
     /// them. Unsafe if this replica's --data-dir was emptied or rolled back
     #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
     lost_peers: Vec<u64>,
-    /// Keep using an object store that has lost its contents; sessions saved in it become dead. It
-    /// works once, until a start without it or with another number N
-    #[arg(long, env = "SANDPLANE_ACCEPT_EMPTY_STORE", value_name = "N", num_args = 0..=1,
-        require_equals = true, default_missing_value = "true", value_parser = parse_acceptance_label)]
-    accept_empty_store: Option<String>,
+    /// Continue although the bucket lacks a part of timeline ID, or all of it; sessions whose
+    /// snapshots it lacks become dead. The replica's log names the ID
+    #[arg(long, env = "SANDPLANE_ABANDON_TIMELINE", value_name = "ID")]
+    abandon_timeline: Option<sandplane_lifecycle::TimelineId>,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -81,13 +82,6 @@ pub(crate) struct CoordinatorArguments {
 }
 
 /// Accepts no word that could be meant to turn the setting off, except for `false`.
-fn parse_acceptance_label(text: &str) -> Result<String, &'static str> {
-    match text == "true" || text == "false" || text.parse::<NonZeroU64>().is_ok() {
-        true => Ok(text.to_owned()),
-        false => Err("expected true, false or a positive integer"),
-    }
-}
-
 /// Makes the allocator return freed memory sooner and in smaller parts, which saves a sixth of a large
 /// replica's memory; see `journal/replica-memory.md`. It must be called before any thread starts.
 pub(crate) fn configure_allocator() {
@@ -128,11 +122,13 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         },
         api_tokens: api_tokens.clone(),
         timeouts: arguments.timeouts.get_timeouts()?,
+        segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
-        accept_empty_store: arguments.accept_empty_store.filter(|label| label != "false"),
+        awaits_activations: arguments.archive_activations,
+        abandoned_timeline: arguments.abandon_timeline,
         store_address: s3_config.format_address(),
-        store_connector: Some(arguments.s3.create_connector(s3_config.clone())),
+
         max_requests: arguments.max_requests.min(get_connection_limit()),
     };
     let store = Arc::new(S3Store::new(s3_config)?);

@@ -93,7 +93,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     options.host_count = arguments.hosts;
     options.port = arguments.port;
     options.keeps_vms = true;
-    options.accepts_empty_store = arguments.accept_empty_store;
+    options.accepts_empty_store = arguments.accept_empty_store.then_some(true);
     options.timeouts = arguments.timeouts.get_timeouts()?;
     options.store_profile = arguments.throttle.update_profile(options.store_profile);
     options
@@ -135,6 +135,11 @@ async fn start_cluster(options: &ClusterOptions) -> anyhow::Result<LocalCluster>
         wait_for_cluster_marker(cluster.client(), &engine).await.context(
             "cannot use the object store; if its contents are lost for good, add --accept-empty-store",
         )?;
+        let status = cluster.client().get_store_status().await?;
+        ensure!(
+            status.is_sealed || !status.is_address_changed,
+            "the object store's address has changed; if it has all of the cluster's objects, add --accept-empty-store"
+        );
     }
     Ok(cluster)
 }

@@ -7,6 +7,7 @@ use axum::Router;
 use parking_lot::Mutex;
 use sandplane_protocol::proxy::preserve_missing_length;
 use sandplane_runtime::Request;
+use sandplane_runtime_tokio::Http2Options;
 use tower::ServiceExt;
 
 use crate::arguments::ConnectionArguments;
@@ -36,7 +37,8 @@ pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let config = arguments.connection.create_unprivileged_config()?;
     let transport = &arguments.connection.transport;
     transport.check_urls("--coordinators", &config.coordinator_urls)?;
-    let process = NodeProcess::bind(arguments.listen, &arguments.server, transport)?;
+    let process = NodeProcess::bind(arguments.listen, &arguments.server, transport)?
+        .with_http2(Http2Options { may_stay_unread: sandplane_e2b::is_python_stream });
     let port = process.get_address()?.port();
     let domain = arguments.domain.unwrap_or_else(|| format!("localhost:{port}"));
     let runtime = process.get_runtime();

@@ -162,9 +162,12 @@ async fn sessions_start_from_a_template_and_store_only_their_changes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wait_that_times_out_does_not_exit_as_a_refusal() {
-    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
+    let cluster = TestCluster::start_without_checkpoints(|options| {
+        options.timeouts.suspect_timeout = std::time::Duration::from_secs(60)
+    })
+    .await;
     let sandbox = Sandbox::create(&cluster.client, "s").await;
-    cluster.pause_node("store").unwrap();
+    cluster.pause_node(sandbox.get_host().as_str()).unwrap();
     let drain = format!("fleet drain {}", sandbox.get_host());
     for (command, cause) in
         [("session evict s", "the eviction continues"), (&drain, "the drain continues")]

@@ -92,7 +92,7 @@ async fn client_and_metrics_tokens_open_only_their_routes() {
     assert_eq!(get_status(&url, "GET /metrics", &metrics_token).await, 200);
     assert_eq!(get_status(&url, "GET /metrics", &client_token).await, 403);
     assert_eq!(get_status(&host_url, "GET /metrics", &metrics_token).await, 200);
-    assert_eq!(get_status(&host_url, "POST /node/v1/vms", &metrics_token).await, 401);
+    assert_eq!(get_status(&host_url, "POST /node/v5/vms", &metrics_token).await, 401);
     cluster
         .run_cli(&format!("fleet hosts --coordinators {url} --api-token-file secrets/client-token"))
         .expect_failure(1, &["operator role", "is a client token"]);
@@ -141,8 +141,8 @@ async fn a_host_token_cannot_act_for_another_host() {
 
     let other_token = read_token(&cluster, &format!("{other_host}-token"));
     let renamed_token = other_token.replace(other_host.as_str(), host.as_str());
-    assert_eq!(get_status(&url, "POST /node/v3/stream", &renamed_token).await, 401);
-    assert_eq!(get_status(&url, "POST /raft/v1/appends", &other_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v5/stream", &renamed_token).await, 401);
+    assert_eq!(get_status(&url, "POST /raft/v5/appends", &other_token).await, 401);
     sandbox.verify().await;
 }
 
@@ -183,8 +183,8 @@ async fn node_tokens_rotate_without_a_restart_or_an_epoch_change() {
     assert_refused(old_guest.get_status().await, ErrorCode::StaleEpoch);
     assert_eq!(sandbox.fetch_session().await.epoch, epoch);
     assert!(ping_replica(&mut old_stream).await.is_err());
-    assert_eq!(get_status(&url, "POST /node/v3/stream", &old_host_token).await, 401);
-    assert_eq!(get_status(&url, "POST /raft/v1/appends", &old_token).await, 401);
+    assert_eq!(get_status(&url, "POST /node/v5/stream", &old_host_token).await, 401);
+    assert_eq!(get_status(&url, "POST /raft/v5/appends", &old_token).await, 401);
     let other_host = cluster.get_other_host(&sandbox.get_host());
     sandbox.evict().await;
     wait_until("the other host is ready", async || {

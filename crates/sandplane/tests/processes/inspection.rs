@@ -29,6 +29,7 @@ async fn history_has_transitions_and_rejections_and_outlasts_a_replica() {
         (EventCause::Create, SessionState::Resuming, first_epoch, &first_host),
         (EventCause::VmRestored, SessionState::Active, first_epoch, &first_host),
         (EventCause::Evict, SessionState::Evicting, first_epoch, &first_host),
+        (EventCause::SnapshotSaved, SessionState::Evicting, first_epoch, &first_host),
         (EventCause::SnapshotSaved, SessionState::Idle, first_epoch, &first_host),
         (EventCause::Resume, SessionState::Resuming, second_epoch, &second_host),
         (EventCause::VmRestored, SessionState::Active, second_epoch, &second_host),

@@ -178,7 +178,13 @@ async fn roll_that_fails_at_its_first_step_writes_the_state_file() {
 async fn roll_stops_at_a_host_that_cannot_reach_the_store() {
     let cluster = TestCluster::start().await;
     cluster.kill_node("host-1").await.unwrap();
-    cluster.pause_node("store").unwrap();
+    // The replicas keep the store, because a drain waits for the archived log.
+    let silent_store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", silent_store.local_addr().unwrap());
+    let config_file = cluster.get_node("host-1").unwrap().data_dir.with_file_name("config.toml");
+    let config = std::fs::read_to_string(&config_file).unwrap();
+    std::fs::write(config_file, config.replace(&cluster.get_node("store").unwrap().url, &endpoint))
+        .unwrap();
     cluster.restart_node("host-1").unwrap();
     wait_until("host-1 reports the fault", async || {
         let host = cluster.client.list_hosts().await.unwrap().remove(0);

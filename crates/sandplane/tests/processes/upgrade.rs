@@ -69,7 +69,7 @@ fn extract_stage(release: &str, stage: &str) -> (TempDir, Expected) {
 
 /// Makes the coordinators adopt the store only for its contents.
 fn require_recorded_objects(options: &mut sandplane_local_cluster::ClusterOptions) {
-    options.coordinator_settings.insert("accept_empty_store".into(), false.into());
+    options.accepts_empty_store = Some(false);
 }
 
 #[tokio::test]

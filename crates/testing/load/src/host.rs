@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sandplane_host::link::{CoordinatorLink, LinkHandler, VmReports, register_incarnation};
+use sandplane_host::link::{
+    CoordinatorLink, LinkHandler, SlotKey, VmReports, register_incarnation,
+};
 use sandplane_lifecycle::{
     Assignment, AssignmentUpdate, Capacity, HostId, Incarnation, Instant, Intent, LogIndex,
     ManifestDigest, PackLocation, SessionId, SnapshotBasis, SnapshotId, SnapshotPurpose,
     StoredSnapshot, Timeouts, VmEvent, VmId, VmReport, VmSize,
 };
+use sandplane_protocol::host_stream::HostProgress;
 use sandplane_protocol::node::Register;
 use sandplane_runtime::{Runtime, Task};
 
@@ -22,7 +25,8 @@ struct SyntheticHost {
     link: Arc<CoordinatorLink>,
     incarnation: Incarnation,
     runtime: Runtime,
-    applied_index: Mutex<LogIndex>,
+    /// With the assignments that wait for the archive.
+    progress: Mutex<(HostProgress, BTreeMap<SlotKey, Arc<Assignment>>)>,
     /// The VMs that have an idle timeout of their own. The cluster's is ignored.
     idle_timers: Mutex<BTreeMap<(SessionId, VmId), IdleTimer>>,
 }
@@ -58,7 +62,7 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
         link: CoordinatorLink::new(&registration, host.clone()),
         incarnation: registration.identity.incarnation,
         runtime: runtime.clone(),
-        applied_index: Mutex::default(),
+        progress: Mutex::default(),
         idle_timers: Mutex::default(),
     });
     host.clone().apply_assignments(registration.update);
@@ -100,17 +104,26 @@ impl SyntheticHost {
 }
 
 impl LinkHandler for SyntheticHost {
-    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex {
-        let mut applied_index = self.applied_index.lock();
-        if update.follows(*applied_index) {
-            *applied_index = update.index;
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> Option<HostProgress> {
+        let (progress, waiting) = &mut *self.progress.lock();
+        progress.archived_index = progress.archived_index.max(update.log.get_archived_index());
+        if update.follows(progress.applied_index) {
+            progress.applied_index = update.index;
             for assignment in update.assignments {
-                let event = create_event(&assignment, self.incarnation);
-                self.restart_idle_timer(&assignment, event.is_none());
-                self.report_event(&assignment, event);
+                waiting.insert((assignment.session.clone(), assignment.vm), assignment);
             }
         }
-        *applied_index
+        waiting.retain(|key, assignment| {
+            if assignment.required_index > progress.archived_index {
+                self.link.update_vm(key, VmReports::default());
+                return true;
+            }
+            let event = create_event(assignment, self.incarnation);
+            self.restart_idle_timer(assignment, event.is_none());
+            self.report_event(assignment, event);
+            false
+        });
+        Some(*progress)
     }
 
     fn record_heartbeat_reply(&self, _timeouts: Timeouts, _granted_at: Option<Instant>) {}
@@ -132,6 +145,7 @@ fn create_event(assignment: &Assignment, incarnation: Incarnation) -> Option<VmE
         Intent::Retire => VmEvent::Destroyed { was_found: true },
         Intent::Hold => VmEvent::Present,
         _ if assignment.incarnation != incarnation => VmEvent::Present,
+        _ if assignment.is_save_unarchived => return None,
         Intent::Serve { .. } => {
             assignment.pending_checkpoint?;
             create_stored_event(assignment, SnapshotPurpose::Checkpoint)

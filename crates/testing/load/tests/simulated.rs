@@ -53,11 +53,12 @@ impl Fixture {
                 replica: ReplicaConfig::new(id, peers, create_token("node")),
                 api_tokens: ApiTokens::new(create_token("api")),
                 timeouts: Default::default(),
+                segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
                 sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
                 deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
-                accept_empty_store: None,
+                awaits_activations: false,
+                abandoned_timeline: None,
                 store_address: "store".to_owned(),
-                store_connector: None,
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             };
             let (runtime, machine) = (process.runtime(), process.machine());

@@ -17,7 +17,10 @@ use sandplane_vm_process::terminate_all_vms;
 
 use crate::description::FILE_NAME;
 use crate::error::describe_io_error;
-use crate::layout::{PortReservation, reserve_ports, write_configuration};
+use crate::layout::{
+    PortReservation, accepts_empty_store, has_used_external_store, reserve_ports,
+    write_configuration,
+};
 use crate::node::{send_signal, spawn_node};
 use crate::processes::find_pids;
 use crate::readiness::check_external_store;
@@ -73,9 +76,37 @@ impl LocalCluster {
         for node in &nodes {
             cluster.spawn_child(node)?;
         }
-        cluster.wait_for_nodes(&nodes).await?;
+        // A host can need the store to become ready.
+        let is_host =
+            |node: &NodeDescription| description.hosts.iter().any(|host| host.id == node.id);
+        let (hosts, other_nodes): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| is_host(node));
+        cluster.wait_for_nodes(&other_nodes).await?;
+        let accepts_empty_store = accepts_empty_store(options, &cluster.data_dir)?;
+        if accepts_empty_store || !has_used_external_store(&cluster.data_dir)? {
+            cluster.adopt_store(accepts_empty_store).await.map_err(|error| invalid(&error))?;
+        }
+        cluster.wait_for_nodes(&hosts).await?;
         cluster.description.lock().write(&cluster.data_dir)?;
         Ok(cluster)
+    }
+
+    /// Continues in the configured store, if it has another port than before or has lost its contents.
+    async fn adopt_store(
+        &self,
+        accepts_empty_store: bool,
+    ) -> Result<(), sandplane_client::ClientError> {
+        let Some(timeline) = self.client.get_cluster().await?.store_id else { return Ok(()) };
+        let status = self.client.get_store_status().await?;
+        let is_adopted = if status.has_marker == Some(false) {
+            accepts_empty_store
+        } else {
+            status.is_address_changed
+        };
+        if is_adopted {
+            self.client.abandon_timeline(timeline).await?;
+        }
+        Ok(())
     }
 
     /// Returns a client of all coordinators.

@@ -2,7 +2,6 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::time::SystemTime;
 
 use humantime::format_duration;
 use sandplane_runtime_tokio::S3Config;
@@ -165,9 +164,7 @@ pub(crate) fn write_configuration(
         Ok::<_, ClusterError>(settings)
     };
     let timeouts = options.timeouts;
-    let is_store_local = !has_used_external_store(root)?;
-    // Each start of the cluster accepts one store.
-    let acceptance_label = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().max(1);
+    let accepts_empty_store = accepts_empty_store(options, root)?;
     let coordinators = (1_i64..).zip(coordinator_ports).map(|(id, port)| {
         let mut settings = toml! {
             id = (id)
@@ -179,8 +176,8 @@ pub(crate) fn write_configuration(
             lease_duration = (format_duration(timeouts.lease_duration).to_string())
             host_lost_timeout = (format_duration(timeouts.host_lost_timeout).to_string())
         };
-        if is_store_local || options.accepts_empty_store {
-            settings.insert("accept_empty_store".to_owned(), acceptance_label.to_string().into());
+        if accepts_empty_store {
+            settings.insert("abandon_timeline".to_owned(), "none".into());
         }
         settings.extend(create_member_settings(&id.to_string())?);
         settings.extend(options.coordinator_settings.clone());
@@ -260,4 +257,12 @@ fn write_store_secrets(
 fn convert_path(path: &Path) -> Result<String, ClusterError> {
     let text = path.to_str().map(str::to_owned);
     text.ok_or_else(|| ClusterError::Invalid(format!("the path {path:?} is not valid UTF-8")))
+}
+
+/// Returns whether the cluster in `root` gives up what its store lacks.
+pub(crate) fn accepts_empty_store(
+    options: &ClusterOptions,
+    root: &Path,
+) -> Result<bool, ClusterError> {
+    Ok(options.accepts_empty_store.unwrap_or(!has_used_external_store(root)?))
 }

@@ -60,7 +60,8 @@ pub struct ClusterOptions {
     /// Leaves the VM processes when the cluster stops or fails to start, for the next one to adopt.
     pub keeps_vms: bool,
     /// Accepts an empty store at this start, also if the directory has used an external one.
-    pub accepts_empty_store: bool,
+    /// The default is `true` while the cluster has only used its local store.
+    pub accepts_empty_store: Option<bool>,
 }
 
 impl ClusterOptions {
@@ -83,7 +84,7 @@ impl ClusterOptions {
                 .collect(),
             proxy_factory: None,
             keeps_vms: false,
-            accepts_empty_store: false,
+            accepts_empty_store: None,
         }
     }
 

@@ -58,6 +58,10 @@ pub struct StoreFaults {
     pub corrupt_probability: f64,
     /// Probability that a read is truncated. The object is unchanged.
     pub truncate_probability: f64,
+    /// Probability that a create gets 409, and is not applied.
+    pub conflict_probability: f64,
+    /// Probability that the reply to a processed create is lost, so that the request stalls.
+    pub lost_reply_probability: f64,
 }
 
 /// A slow inbound link whose queue is full while its machine downloads from the store.
@@ -147,10 +151,15 @@ pub(crate) struct StoreState {
     is_available: bool,
     /// Indexes of the machines that are partitioned from the store.
     blocked: BTreeSet<usize>,
+    unblocked_prefix: Option<&'static str>,
     /// Indexes of the machines on which every ranged read is corrupt.
     pub(crate) corrupt_readers: BTreeSet<usize>,
     /// Indexes of the machines whose writes are denied.
     pub(crate) denied_writers: BTreeSet<usize>,
+    /// Whether a create replaces an existing object.
+    pub(crate) is_condition_ignored: bool,
+    /// Indexes of the machines whose deletes are denied.
+    pub(crate) denied_deleters: BTreeSet<usize>,
     /// Every PUT of at least this many bytes fails.
     pub(crate) min_failing_put_length: Option<usize>,
     /// For each machine's index, the true times at which a read of a damaged object began or ended.
@@ -168,8 +177,11 @@ impl SimStore {
             rng: world.create_rng("store"),
             is_available: true,
             blocked: BTreeSet::new(),
+            unblocked_prefix: None,
             corrupt_readers: BTreeSet::new(),
             denied_writers: BTreeSet::new(),
+            is_condition_ignored: false,
+            denied_deleters: BTreeSet::new(),
             min_failing_put_length: None,
             damaged_read_times: BTreeMap::new(),
             interfaces: BTreeMap::new(),
@@ -236,6 +248,16 @@ impl SimStore {
         set_membership(&mut self.0.state.lock().blocked, machine.0.index, is_blocked);
     }
 
+    /// Exempts the keys that begin with `prefix` from [`Self::set_blocked`].
+    pub fn set_unblocked_prefix(&self, prefix: &'static str) {
+        self.0.state.lock().unblocked_prefix = Some(prefix);
+    }
+
+    pub(crate) fn is_unblocked(&self, key: &str) -> bool {
+        let state = self.0.state.lock();
+        state.is_available && state.unblocked_prefix.is_some_and(|prefix| key.starts_with(prefix))
+    }
+
     /// Starts or ends the inversion of the first byte of every ranged read on `machine`.
     pub fn set_reads_corrupt(&self, machine: &Machine, is_corrupt: bool) {
         set_membership(&mut self.0.state.lock().corrupt_readers, machine.0.index, is_corrupt);
@@ -244,6 +266,16 @@ impl SimStore {
     /// Starts or ends the denial of every write from `machine`.
     pub fn set_writes_denied(&self, machine: &Machine, is_denied: bool) {
         set_membership(&mut self.0.state.lock().denied_writers, machine.0.index, is_denied);
+    }
+
+    /// Sets whether a client's create replaces an existing object, as on some real stores.
+    pub fn set_condition_ignored(&self, is_ignored: bool) {
+        self.0.state.lock().is_condition_ignored = is_ignored;
+    }
+
+    /// Starts or ends the denial of every delete from `machine`.
+    pub fn set_deletes_denied(&self, machine: &Machine, is_denied: bool) {
+        set_membership(&mut self.0.state.lock().denied_deleters, machine.0.index, is_denied);
     }
 
     /// Makes every PUT of at least `min_length` bytes fail at once. `None` ends that.
@@ -389,6 +421,13 @@ impl ObjectStore for SimStore {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         self.insert_object(key, data);
         Ok(())
+    }
+
+    async fn create(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        if self.get_object(key).is_some() {
+            return Err(StoreError::AlreadyExists);
+        }
+        self.put(key, data).await
     }
 
     async fn start_get(

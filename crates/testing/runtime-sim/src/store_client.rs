@@ -28,13 +28,17 @@ pub(crate) struct StoreClient {
 }
 
 impl StoreClient {
-    async fn check_reachable(&self) -> Result<(), StoreError> {
-        if self.store.is_reachable(&self.machine) {
+    async fn check_reachable(&self, key: &str) -> Result<(), StoreError> {
+        if self.store.is_reachable(&self.machine) || self.store.is_unblocked(key) {
             return Ok(());
         }
+        Err(self.wait_for_stall().await)
+    }
+
+    async fn wait_for_stall(&self) -> StoreError {
         let stall_timeout = self.store.0.config.stall_timeout;
         self.store.0.executor.sleep(stall_timeout).await;
-        Err(StoreError::Failed(format!("no data transferred for {stall_timeout:?}")))
+        StoreError::Failed(format!("no data transferred for {stall_timeout:?}"))
     }
 
     /// Waits until the store has accepted or rejected a request.
@@ -43,7 +47,7 @@ impl StoreClient {
         let (connection, connect_delay) = self.connections.take_connection();
         let queue_delay = self.machine.0.network.get_queue_delay(&self.machine);
         self.store.0.executor.sleep(connect_delay + ROUND_TRIP_TIME + queue_delay).await;
-        self.check_reachable().await?;
+        self.check_reachable(key).await?;
         let Err(rejection) = self.store.0.model.admit(kind, key).await else {
             return Ok(connection);
         };
@@ -59,13 +63,18 @@ impl StoreClient {
     }
 
     /// Moves a body through both links, and decides whether the request succeeds.
-    async fn transfer(&self, links: [&Link; 2], cost: TransferCost) -> Result<(), StoreError> {
+    async fn transfer(
+        &self,
+        key: &str,
+        links: [&Link; 2],
+        cost: TransferCost,
+    ) -> Result<(), StoreError> {
         if cost.byte_count > 0 {
             let [first, second] =
                 links.map(|link| link.transfer_in_parallel(cost.byte_count, cost.connection_count));
             future::join(first, second).await;
         }
-        self.check_reachable().await?;
+        self.check_reachable(key).await?;
         let StoreState { faults, rng, .. } = &mut *self.store.0.state.lock();
         if rng.random_bool(faults.failure_probability) {
             return Err(StoreError::Failed("connection reset".to_owned()));
@@ -78,6 +87,12 @@ impl StoreClient {
         if self.store.0.state.lock().denied_writers.contains(&self.machine.0.index) {
             self.admit(RequestKind::Write, &key).await?.release();
             return Err(StoreError::Denied("the key may not write".to_owned()));
+        }
+        if writes[0].data.is_none()
+            && self.store.0.state.lock().denied_deleters.contains(&self.machine.0.index)
+        {
+            self.admit(RequestKind::Write, &key).await?.release();
+            return Err(StoreError::Denied("the key may not delete".to_owned()));
         }
         let min_failing_length = self.store.0.state.lock().min_failing_put_length;
         if writes[0].data.as_ref().zip(min_failing_length).is_some_and(|(it, min)| it.len() >= min)
@@ -92,12 +107,22 @@ impl StoreClient {
         }
         let connection = admission?;
         self.store.0.executor.sleep(cost.delay).await;
-        self.transfer([&self.outbound, self.store.0.model.upload_link()], cost).await?;
+        self.transfer(&key, [&self.outbound, self.store.0.model.upload_link()], cost).await?;
         connection.release();
         for write in mem::take(&mut request.writes) {
-            write.apply(&self.store, &self.machine, false);
+            write.apply(&self.store, &self.machine, false)?;
         }
         Ok(())
+    }
+
+    async fn upload(&self, key: &str, data: Bytes, is_conditional: bool) -> Result<(), StoreError> {
+        self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
+        let _guard = PutGuard(self, key);
+        self.store.0.executor.trace_bytes(&data);
+        let (kind, range) = (RequestKind::Write, 0..data.len());
+        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &data, range });
+        self.write(vec![Write { key: key.to_owned(), data: Some(data), is_conditional }], cost)
+            .await
     }
 
     fn damage_read(&self, mut data: Bytes, is_ranged: bool) -> Bytes {
@@ -121,19 +146,25 @@ impl StoreClient {
 struct Write {
     key: String,
     data: Option<Bytes>,
+    /// Whether it applies only while `key` has no object.
+    is_conditional: bool,
 }
 
 impl Write {
-    fn apply(self, store: &SimStore, machine: &Machine, is_late: bool) {
+    fn apply(self, store: &SimStore, machine: &Machine, is_late: bool) -> Result<(), StoreError> {
+        if self.is_conditional && store.get_object(&self.key).is_some() {
+            return Err(StoreError::AlreadyExists);
+        }
         let event = match self.data {
             Some(data) => match store.insert_object(&self.key, data.clone()) {
                 Some(previous) if previous != data => StoreEvent::Overwritten,
                 _ => StoreEvent::Stored { is_late },
             },
             None if store.remove_object(&self.key).is_some() => StoreEvent::Deleted { is_late },
-            None => return,
+            None => return Ok(()),
         };
         store.notify_listener(machine, &self.key, event);
+        Ok(())
     }
 }
 
@@ -155,7 +186,7 @@ impl Drop for WriteRequest<'_> {
                 store
                     .0
                     .executor
-                    .call_after(delay, move || write.apply(&late_store, &machine, true));
+                    .call_after(delay, move || drop(write.apply(&late_store, &machine, true)));
             }
         }
     }
@@ -173,12 +204,22 @@ impl Drop for PutGuard<'_> {
 #[async_trait]
 impl ObjectStore for StoreClient {
     async fn put(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        self.store.notify_listener(&self.machine, key, StoreEvent::PutStarted);
-        let _guard = PutGuard(self, key);
-        self.store.0.executor.trace_bytes(&data);
-        let (kind, range) = (RequestKind::Write, 0..data.len());
-        let cost = self.compute_cost(&StoreTransfer { kind, key, object: &data, range });
-        self.write(vec![Write { key: key.to_owned(), data: Some(data) }], cost).await
+        self.upload(key, data, false).await
+    }
+
+    async fn create(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+        let (has_conflict, is_reply_lost, is_conditional) = {
+            let StoreState { faults, rng, is_condition_ignored, .. } =
+                &mut *self.store.0.state.lock();
+            let has_conflict = rng.random_bool(faults.conflict_probability);
+            (has_conflict, rng.random_bool(faults.lost_reply_probability), !*is_condition_ignored)
+        };
+        if has_conflict {
+            self.admit(RequestKind::Write, key).await?.release();
+            return Err(StoreError::Failed("HTTP status 409 Conflict".to_owned()));
+        }
+        let result = self.upload(key, data, is_conditional).await;
+        if is_reply_lost { Err(self.wait_for_stall().await) } else { result }
     }
 
     async fn start_get(
@@ -201,7 +242,9 @@ impl ObjectStore for StoreClient {
         self.store.0.executor.sleep(cost.delay).await;
         let (client, key) = (self.clone(), key.to_owned());
         Ok(Box::pin(async move {
-            client.transfer([&client.inbound, client.store.0.model.download_link()], cost).await?;
+            client
+                .transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost)
+                .await?;
             client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
             Ok(client.damage_read(data, is_ranged))
@@ -212,6 +255,7 @@ impl ObjectStore for StoreClient {
         let connection = self.admit(RequestKind::Read, prefix).await?;
         let page = self.store.list_page(prefix, token);
         self.transfer(
+            prefix,
             [&self.inbound, self.store.0.model.download_link()],
             TransferCost::from_bytes(0),
         )
@@ -221,7 +265,10 @@ impl ObjectStore for StoreClient {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let writes = keys.iter().map(|key| Write { key: key.clone(), data: None }).collect();
+        let writes = keys
+            .iter()
+            .map(|key| Write { key: key.clone(), data: None, is_conditional: false })
+            .collect();
         self.write(writes, TransferCost::from_bytes(0)).await
     }
 }

@@ -27,12 +27,14 @@ pub struct ClusterConfig {
     pub tuning: Tuning,
     /// Interval in which each replica examines every session's objects.
     pub sweep_interval: Duration,
+    /// Number of segments between the bases of the archived log.
+    pub segments_per_base: u64,
     /// Minimum time for which a deleted session keeps its record.
     pub deleted_retention: Duration,
+    /// See [`sandplane_coordinator::CoordinatorConfig::awaits_activations`].
+    pub awaits_activations: bool,
     /// Limit on the open API requests of each replica.
     pub max_requests: usize,
-    /// Whether the replicas can reach the former store after a move.
-    pub records_moves: bool,
     /// Limits of each host.
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
@@ -76,10 +78,11 @@ impl Default for ClusterConfig {
             host_count: 3,
             timeouts: Timeouts::default(),
             tuning: Tuning::default(),
+            segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
+            awaits_activations: false,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
-            records_moves: false,
             capacity: Capacity {
                 max_vms,
                 memory_bytes: u64::from(max_vms) * VmSize::DEFAULT.memory_bytes,

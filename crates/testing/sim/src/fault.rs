@@ -182,6 +182,14 @@ pub enum FaultKind {
     /// These nodes restart with the endpoint of another store, and at the end with the right one.
     /// If they include most replicas, the fault waits until the cluster is bound to its store.
     WrongStore(Vec<Node>),
+    /// The other store of [`Self::WrongStore`] gets a copy of every object.
+    CopiedBucket,
+    /// An operator seals the timeline, and at the end opens the next.
+    SealedTimeline,
+    /// This share of the conditional PUTs gets 409.
+    CreateConflicts(f64),
+    /// This share of the conditional PUTs is processed, but gets no reply.
+    LostCreateReplies(f64),
 }
 
 impl FaultKind {
@@ -222,6 +230,10 @@ impl FaultKind {
             Self::SlowHostLinks(_) => "fault_slow_host_links",
             Self::StoreOutage => "fault_store_outage",
             Self::StorePartition(_) => "fault_store_partition",
+            Self::CopiedBucket => "fault_copied_bucket",
+            Self::SealedTimeline => "fault_sealed_timeline",
+            Self::CreateConflicts(_) => "fault_create_conflicts",
+            Self::LostCreateReplies(_) => "fault_lost_create_replies",
             Self::WrongStore(_) => "fault_wrong_store",
         }
     }

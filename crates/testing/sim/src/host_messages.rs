@@ -9,11 +9,11 @@ use sandplane_protocol::stream::StreamProtocol;
 use sandplane_runtime_sim::Message;
 
 /// Selects heartbeats, and the replies to them.
-pub const HEARTBEAT_PATH: &str = "/node/v3/stream/heartbeat";
+pub const HEARTBEAT_PATH: &str = "/node/v5/stream/heartbeat";
 /// Selects reports and the replies to them, and acknowledgements of bindings.
-pub const REPORT_PATH: &str = "/node/v3/stream/report";
+pub const REPORT_PATH: &str = "/node/v5/stream/report";
 /// Selects pushed assignments, and their acknowledgements as responses.
-pub const ASSIGNMENTS_PATH: &str = "/node/v3/stream/assignments";
+pub const ASSIGNMENTS_PATH: &str = "/node/v5/stream/assignments";
 
 /// Returns the path by which a fault selects `message`, and whether it is a response.
 pub fn classify_message<'a>(message: &Message<'a>) -> (&'a str, bool) {

@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use jiff::SignedDuration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use sandplane_runtime::Task;
 use sandplane_runtime_sim::{DiskImage, Message, MessageAction, StoreFaults};
 use sandplane_testpoint::record_coverage;
 use sandplane_throttle::ByteSize;
@@ -37,8 +38,9 @@ type NodeImage = (DiskImage, sandplane_vm_sim::DiskImage);
 /// up to the network's `max_late_delay` later. It replaces the network's message filter.
 pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Duration) {
     let end_time = cluster.world().now().saturating_add(duration);
-    let (active, damaged_keys, stale_replica) = Default::default();
-    let injector = Injector { cluster, end_time, active, damaged_keys, stale_replica };
+    let (active, damaged_keys, stale_replica, bucket_moves) = Default::default();
+    let injector =
+        Injector { cluster, end_time, active, damaged_keys, stale_replica, bucket_moves };
     cluster.monitor().begin_faults();
     if !faults.is_empty() {
         cluster.monitor().allow_lease_expiry();
@@ -61,6 +63,7 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
     for node in cluster.list_servers() {
         cluster.start_node(node);
     }
+    future::join_all(injector.bucket_moves.take()).await;
     cluster.monitor().end_faults();
 }
 
@@ -74,6 +77,8 @@ struct Injector<'a> {
     damaged_keys: RefCell<BTreeMap<usize, Vec<String>>>,
     /// The last replica whose disk was emptied or rolled back.
     stale_replica: Cell<Option<Node>>,
+    /// An operator finishes these also after the other faults have ended.
+    bucket_moves: RefCell<Vec<Task<()>>>,
 }
 
 impl Injector<'_> {
@@ -154,6 +159,15 @@ impl Injector<'_> {
             FaultKind::Drain(number) => {
                 future::select(world.sleep(duration), pin!(cluster.set_draining(number, true)))
                     .await;
+            }
+            FaultKind::CopiedBucket => cluster.copy_store(),
+            FaultKind::SealedTimeline => {
+                let (cluster, end) = (cluster.clone(), world.sleep(duration));
+                self.bucket_moves.borrow_mut().push(cluster.operator_runtime().spawn(async move {
+                    cluster.seal_timeline().await;
+                    end.await;
+                    cluster.open_timeline().await;
+                }));
             }
             FaultKind::Verification => {
                 future::select(world.sleep(duration), pin!(cluster.verify_snapshots())).await;
@@ -308,6 +322,8 @@ impl Injector<'_> {
                     profile.download_bandwidth = Some(ByteSize(bandwidth));
                 }
                 FaultKind::StalledLeaseProposals => forced_branches.push("lease_proposal_stalls"),
+                FaultKind::CreateConflicts(share) => store_faults.conflict_probability = share,
+                FaultKind::LostCreateReplies(share) => store_faults.lost_reply_probability = share,
                 FaultKind::StoreOutage => store.set_available(false),
                 FaultKind::StorePartition(ref blocked) => {
                     blocked.iter().for_each(|&node| update_node(node, &|it| it.lacks_store = true));

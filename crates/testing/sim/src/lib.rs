@@ -6,6 +6,8 @@
 //! scenario in which the seed picks the configuration and the faults, and [`run_sweep`] runs many
 //! seeds on all cores. See `docs/simulation.md`.
 
+mod archive_check;
+mod bucket_move;
 mod cluster;
 mod config;
 mod damage;

@@ -8,8 +8,9 @@ use futures::channel::oneshot;
 use futures::future;
 use parking_lot::Mutex;
 use sandplane_consensus::ReplicaConfig;
-use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig, StoreConnector};
+use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig};
 use sandplane_host::{Agent, AgentError, HostConfig};
+use sandplane_lifecycle::TimelineId;
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime_sim::{Machine, Process, SimStore};
 use sandplane_testpoint::record_coverage;
@@ -39,7 +40,7 @@ struct ServerState {
     coordinator: Option<Coordinator>,
     faults: Faults,
     has_wrong_store: bool,
-    store_acceptance: Option<String>,
+    abandoned_timeline: Option<TimelineId>,
     are_syncs_failing: bool,
     /// Whether a disk fault or a shutdown since the start of `process` explains its exit.
     may_exit: bool,
@@ -177,9 +178,9 @@ impl Cluster {
         self.get_server(node).state.lock().has_wrong_store
     }
 
-    /// Restarts a replica with `label` as its [`CoordinatorConfig::accept_empty_store`].
-    pub fn restart_with_store_acceptance(&self, node: Node, label: Option<&str>) {
-        self.get_server(node).state.lock().store_acceptance = label.map(str::to_owned);
+    /// Restarts a replica with `timeline` as its [`CoordinatorConfig::abandoned_timeline`].
+    pub fn restart_with_abandoned_timeline(&self, node: Node, timeline: Option<TimelineId>) {
+        self.get_server(node).state.lock().abandoned_timeline = timeline;
         self.kill_process(node);
         self.start_node(node);
     }
@@ -269,29 +270,21 @@ impl Cluster {
         format!("{replica}/{}", if has_wrong_store { "wrong-store" } else { "store" })
     }
 
-    /// Returns a connector for results of [`Self::format_store_address`].
-    fn create_store_connector(&self, process: &Process) -> StoreConnector {
-        let store = self.store().connect(process.machine());
-        let wrong_store = self.get_wrong_store().connect(process.machine());
-        StoreConnector(Arc::new(move |address| {
-            Ok(if address.ends_with("/wrong-store") { wrong_store.clone() } else { store.clone() })
-        }))
-    }
-
     /// Returns the error that ended the coordinator.
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
-        let accept_empty_store = self.get_server(node).state.lock().store_acceptance.clone();
+        let abandoned_timeline = self.get_server(node).state.lock().abandoned_timeline;
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
+            segments_per_base: settings.segments_per_base,
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
-            accept_empty_store,
+            awaits_activations: settings.awaits_activations,
+            abandoned_timeline,
             store_address: self.format_store_address(node, node),
-            store_connector: settings.records_moves.then(|| self.create_store_connector(process)),
             max_requests: settings.max_requests,
         };
         let machine = process.machine();

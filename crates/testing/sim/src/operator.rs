@@ -21,7 +21,7 @@ impl Cluster {
     }
 
     /// Drains or undrains host `number`, which voids every earlier such request.
-    pub(crate) async fn set_draining(&self, number: usize, is_draining: bool) {
+    pub async fn set_draining(&self, number: usize, is_draining: bool) {
         let id = self.get_host_id(number);
         let request = async |client: &Client| {
             let generation = client.get_host(&id).await?.generation;

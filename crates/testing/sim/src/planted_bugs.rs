@@ -106,6 +106,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r12_absence_is_exit", P4, "needless_loss", 1500),
     expect_swarm("r12_drained_before_search", P2, "drained_with_unsaved_vm", 2000),
     expect_swarm("r12_lost_vm_blocks_drain", P4, "drain_not_ended", 2000),
+    expect_swarm("r29_destroy_precedes_archive", P2, "destroyed_before_archive", 100),
     expect_swarm("r12_trust_unverified_dirty_tracking", P1, "saved_contents_differ", 3000),
     expect_test("r13_campaigns_below_floor", CONSENSUS_TEST),
     expect_test("r13_ignores_term_floor", CONSENSUS_TEST),
@@ -119,7 +120,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r12_drained_without_inventory", RESTORE_TEST),
     expect_test("r14_adoption_ends_by_timer", ADOPTION_TEST),
     expect_test("r7_removal_skips_fence", "testing/sim/tests/recovery/removals.rs"),
-    expect_test("r15_move_keeps_store_id", BACKUPS_TEST),
+    expect_test("r15_move_keeps_store_id", MOVES_TEST),
     expect_test("r14_rollback_skips_unrecorded_capture", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r15_former_store_snapshot_is_recorded", BACKUPS_TEST),
     expect_test("r15_kept_snapshot_is_trusted", MOVES_TEST),
@@ -183,4 +184,5 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
+    expect_swarm("r29_writer_ignores_existing_segment", P1, "archive_not_replayable", 100),
 ];

@@ -114,7 +114,12 @@ fn each_assignment_of_a_cycle_is_sent_once() {
                 ReplicaMessage::Reply(_, Ok(HostReply::Heartbeat(reply))) => reply.update,
                 _ => return None,
             };
-            recorded.lock().extend(update.assignments.iter().map(|it| (it.intent, it.saved_id())));
+            recorded.lock().extend(
+                update
+                    .assignments
+                    .iter()
+                    .map(|it| (it.intent, (it.saved_id(), it.is_save_unarchived))),
+            );
             None
         });
         let client = create_client(cluster, Node::Follower(1));
@@ -123,12 +128,12 @@ fn each_assignment_of_a_cycle_is_sent_once() {
         cluster.world().sleep(20 * SECOND).await;
         let intents = intents.lock();
         use Intent::{Evict, Restore, Retire, Serve};
-        // The snapshot is saved before its read-back ends, which changes the assignment.
+        // The snapshot is recorded and archived before it is final, and each changes the assignment.
         assert!(
             matches!(
                 intents[..],
-                [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Retire, _)]
-                    if parent < saved
+                [(Restore, _), (Serve { .. }, _), (Evict { .. }, parent), (Evict { .. }, saved), (Evict { .. }, archived), (Retire, _)]
+                    if parent.0 < saved.0 && saved != archived
             ),
             "{intents:?}"
         );
@@ -196,7 +201,7 @@ fn hosts_that_reach_only_slow_followers_keep_their_leases_through_few_requests()
         let recorded = counts.clone();
         network.set_filter(move |message| {
             let (open_count, max_count) = &mut *recorded.lock();
-            if message.path != "/node/v3/forwarded-heartbeat" {
+            if message.path != "/node/v5/forwarded-heartbeat" {
                 return None;
             }
             *open_count += if message.is_response { -1 } else { 1 };
@@ -280,7 +285,7 @@ fn agent_registers_within_seconds_after_a_long_loss_of_its_requests() {
                 || cluster.read_committed_state(|it| it.get_host(&host).unwrap().incarnation());
             let previous = get_incarnation();
             world.network().set_filter(|message| {
-                (message.path == "/node/v3/register").then_some(MessageAction::Drop)
+                (message.path == "/node/v5/register").then_some(MessageAction::Drop)
             });
             cluster.kill_node(HOST);
             cluster.start_node(HOST);

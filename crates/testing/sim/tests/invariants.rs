@@ -74,6 +74,7 @@ impl Fixture {
             now: runtime.now(),
             incarnation: Incarnation(1),
             lease: HostLease::default(),
+            archived_index: sandplane_lifecycle::LogIndex(u64::MAX),
             idle_timeout: SECOND,
             eviction_grace_period: SECOND,
             checkpoints: sandplane_lifecycle::CheckpointPolicy::DISABLED,

@@ -442,7 +442,9 @@ fn store_that_fails_all_or_all_large_puts_is_reported_and_refuses_no_session() {
                 disk_bytes: size,
                 ..CreateSession::new(small_id.clone())
             };
-            client.create_session(&request).await.unwrap();
+            // The host takes the session, which serves only once a PUT has archived its create.
+            assert_eq!(client.create_session(&request).await.is_ok(), min_length > 0);
+            assert!(client.get_session(&small_id).await.unwrap().binding.is_some());
             if min_length > 0 {
                 evict_session(client, &small_id).await;
             }

@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use rand_chacha::ChaCha8Rng;
 use sandplane_runtime::{CpuWork, Runtime};
 
-pub(crate) use self::watch::Watched;
+pub use self::watch::Watched;
 
 thread_local! {
     static CURRENT: RefCell<Option<Runtime>> = const { RefCell::new(None) };

@@ -13,7 +13,7 @@ use super::channels::Channels;
 
 /// A value whose changes can be awaited.
 #[derive(Default)]
-pub(crate) struct Watched<T> {
+pub struct Watched<T> {
     value: RwLock<T>,
     /// Incremented while the write lock is held.
     version: AtomicU64,
@@ -21,18 +21,21 @@ pub(crate) struct Watched<T> {
 }
 
 impl<T> Watched<T> {
-    pub(crate) fn new(value: T) -> Self {
+    /// Wraps `value`.
+    pub fn new(value: T) -> Self {
         Self { value: RwLock::new(value), version: AtomicU64::new(0), changed: Notify::new() }
     }
 
-    pub(crate) fn get(&self) -> T
+    /// Returns the current value.
+    pub fn get(&self) -> T
     where
         T: Clone,
     {
         self.value.read().clone()
     }
 
-    pub(crate) fn set(&self, value: T) {
+    /// Replaces the value, and wakes the waiters.
+    pub fn set(&self, value: T) {
         self.modify(|current| {
             *current = value;
             true
@@ -40,7 +43,7 @@ impl<T> Watched<T> {
     }
 
     /// Runs `change`, and wakes the waiters if it returns `true`.
-    pub(crate) fn modify(&self, change: impl FnOnce(&mut T) -> bool) -> bool {
+    pub fn modify(&self, change: impl FnOnce(&mut T) -> bool) -> bool {
         let mut value = self.value.write();
         let is_modified = change(&mut value);
         if is_modified {
@@ -52,7 +55,7 @@ impl<T> Watched<T> {
     }
 
     /// Waits until `extract` returns a result for the current value.
-    pub(crate) async fn wait_for<R>(&self, mut extract: impl FnMut(&T) -> Option<R>) -> R {
+    pub async fn wait_for<R>(&self, mut extract: impl FnMut(&T) -> Option<R>) -> R {
         loop {
             // A `Notified` receives `notify_waiters` from its creation on.
             let changed = self.changed.notified();
@@ -63,7 +66,8 @@ impl<T> Watched<T> {
         }
     }
 
-    pub(crate) async fn wait_until(&self, condition: impl Fn(&T) -> bool) {
+    /// Waits until `condition` holds for the current value.
+    pub async fn wait_until(&self, condition: impl Fn(&T) -> bool) {
         self.wait_for(|value| condition(value).then_some(())).await;
     }
 }

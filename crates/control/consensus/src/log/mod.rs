@@ -3,6 +3,7 @@
 //! A change is visible in memory at once. One [`Writer`] persists the changes in order, and syncs
 //! all that have queued up together.
 
+mod commands;
 mod contents;
 mod files;
 mod progress;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use sandplane_runtime::{Disk, Runtime};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::commands::{CommandId, CommittedCommand};
 use self::contents::{Contents, Metadata};
 use self::files::SegmentFiles;
 pub(crate) use self::files::{read_file, try_open_file};

@@ -213,7 +213,9 @@ fn a_replacement_that_lists_only_itself_gets_no_entry_of_the_cluster() {
 fn a_new_cluster_continues_from_a_backup() {
     let original = Cluster::start_three(10, &create_small_tuning());
     original.append(0, 40);
-    let bytes = original.simulation.block_on(original.get_replica(1).export_backup()).unwrap();
+    let blocks = original.simulation.block_on(original.get_replica(1).export_backup()).unwrap();
+    let blocks: Vec<_> = original.simulation.block_on(futures::StreamExt::collect(blocks));
+    let bytes = bytes::Bytes::from(blocks.concat());
     let backup = Backup::<List>::decode(&bytes).unwrap();
     assert!(backup.state.0.iter().eq(&original.history.lock().items));
 

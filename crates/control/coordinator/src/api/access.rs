@@ -47,6 +47,29 @@ impl Role {
     }
 }
 
+/// The authenticated sender of an API request. A handler can extract it as an `Extension`.
+#[derive(Clone, Copy)]
+pub(super) struct Principal {
+    role: Role,
+}
+
+impl Principal {
+    fn authenticate_request(
+        config: &CoordinatorConfig,
+        request: &Request,
+    ) -> Result<Self, ApiError> {
+        let presented = get_bearer_token(request.headers())?;
+        let node_tokens = &config.replica.node_tokens;
+        let role = (config.api_tokens.list_roles().into_iter().chain([(Role::Node, node_tokens)]))
+            .find_map(|(role, tokens)| tokens.contains(presented).then_some(role))
+            .or_else(|| node_tokens.find_host_token(presented).map(|_| Role::Host))
+            .ok_or_else(|| {
+                ErrorCode::Unauthenticated.with_message("the bearer token is not valid")
+            })?;
+        Ok(Self { role })
+    }
+}
+
 impl ApiTokens {
     /// Creates sets with one operator token and no other.
     pub fn new(operator_token: Token) -> Self {
@@ -88,25 +111,21 @@ impl ApiTokens {
 /// Middleware that accepts the tokens of `required_role` and of operators.
 pub(super) async fn require_role(
     State((node, required_role)): State<(Arc<Node>, Role)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    check_role(&node.config, required_role, &request)?;
+    authorize_request(&node.config, required_role, &mut request)?;
     Ok(next.run(request).await)
 }
 
-/// Fails unless `request` has a token of `required_role` or of an operator.
-pub(super) fn check_role(
+/// Fails unless `request` has a token of `required_role` or of an operator. Otherwise adds its
+/// [`Principal`] to its extensions.
+pub(super) fn authorize_request(
     config: &CoordinatorConfig,
     required_role: Role,
-    request: &Request,
+    request: &mut Request,
 ) -> Result<(), ApiError> {
-    let presented = get_bearer_token(request.headers())?;
-    let node_tokens = &config.replica.node_tokens;
-    let role = (config.api_tokens.list_roles().into_iter().chain([(Role::Node, node_tokens)]))
-        .find_map(|(role, tokens)| tokens.contains(presented).then_some(role))
-        .or_else(|| node_tokens.find_host_token(presented).map(|_| Role::Host))
-        .ok_or_else(|| ErrorCode::Unauthenticated.with_message("the bearer token is not valid"))?;
+    let principal @ Principal { role } = Principal::authenticate_request(config, request)?;
     if role != required_role && role != Role::Operator {
         return Err(ErrorCode::PermissionDenied.with_message(format_args!(
             "{} {} requires a token of the {} role, but the bearer token is a {} token",
@@ -116,5 +135,6 @@ pub(super) fn check_role(
             role.get_name(),
         )));
     }
+    request.extensions_mut().insert(principal);
     Ok(())
 }

@@ -18,7 +18,7 @@ use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::access::{Role, check_role};
+use super::access::{Role, authorize_request};
 use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::node::Node;
@@ -98,11 +98,11 @@ impl RequestClass {
 /// It is one layer, because each layer clones those below it for every request.
 pub(super) async fn require_permit(
     State(state): State<Arc<(Arc<Node>, Role, RequestClass)>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let (node, role, class) = &*state;
-    check_role(&node.config, *role, &request)?;
+    authorize_request(&node.config, *role, &mut request)?;
     let permit = node.check_caught_up().and_then(|()| class.admit_request());
     if permit.is_err() && class.is_resume {
         node.resume_times.failure_count.inc();

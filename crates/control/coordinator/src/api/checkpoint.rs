@@ -8,7 +8,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_session;
-use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
+use super::wait::{TRANSFER_TIMEOUT, wait_for_archived_save, wait_for_session};
 use crate::node::Node;
 
 /// Limit on waiting for the verification of an incomplete snapshot. One whose reads keep failing has no
@@ -22,6 +22,12 @@ pub(super) async fn wait_for_checkpoint(
     accepted: Accepted,
 ) -> Result<api::Session, ApiError> {
     let limit = (TRANSFER_TIMEOUT, "the upload");
+    let recording = wait_for_session(node, id, limit, |state, session| {
+        let is_recorded = get_covering_snapshot(session, accepted).is_some();
+        (is_recorded || get_outcome(node, state, session, accepted).is_some()).then_some(Ok(()))
+    });
+    recording.await?;
+    wait_for_archived_save(node, id).await?;
     let check =
         |state: &ClusterState, session: &Session| get_outcome(node, state, session, accepted);
     let upload = wait_for_session(node, id, limit, |state, session| {
@@ -58,6 +64,7 @@ fn get_outcome(
 ) -> Option<Result<api::Session, ApiError>> {
     if let Some(saved) = get_covering_snapshot(session, accepted) {
         return match saved.integrity {
+            _ if session.is_save_unarchived() => None,
             Integrity::Intact => Some(Ok(to_api_session(node, state, session))),
             Integrity::Suspect | Integrity::Incomplete => None,
             // A retry would upload the VM again with the same result. The request has changed

@@ -14,7 +14,7 @@ use sandplane_protocol::server::encode_metrics;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
-use super::commit;
+use super::conversions::to_api_error;
 use crate::controllers::recovery::store_records::check_upload_after_restore;
 use crate::controllers::recovery::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
 use crate::controllers::recovery::store_witnesses::check_replica_store;
@@ -69,7 +69,8 @@ pub(super) async fn add_template(
     };
     check_upload_after_restore(&node, &request.name, request.upload_id).await?;
     check_upload_is_stored(&node, &template).await?;
-    let accepted = commit(&node, CatalogCommand::AddTemplate(template.clone())).await?;
+    let accepted =
+        node.propose(CatalogCommand::AddTemplate(template.clone())).await?.map_err(to_api_error)?;
     write_template_record(&node, &template).await?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }

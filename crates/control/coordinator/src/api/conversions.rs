@@ -51,7 +51,30 @@ pub(super) fn read_session(
     state: &ClusterState,
     id: &SessionId,
 ) -> Result<api::Session, ApiError> {
-    Ok(to_api_session(node, state, &*state.require_session(id).map_err(to_api_error)?))
+    describe_session(node, state, &*state.require_session(id).map_err(to_api_error)?)
+}
+
+/// Returns whether the state `idle` would claim a snapshot that is not archived (R29). That needs the
+/// loss of a VM just after its snapshot was recorded.
+pub(super) fn is_idle_before_archive(session: &Session) -> bool {
+    session.is_save_unarchived()
+        && session.state() == SessionState::Idle
+        && (session.get_archived_snapshot().is_none() || !session.is_rollback_required())
+}
+
+/// Like [`to_api_session`], for a session that may be idle.
+pub(super) fn describe_session(
+    node: &Node,
+    state: &ClusterState,
+    session: &Session,
+) -> Result<api::Session, ApiError> {
+    if is_idle_before_archive(session) {
+        return Err(ErrorCode::Unavailable.with_message(format_args!(
+            "the object store has not archived the record of the last snapshot of session {} yet",
+            session.id()
+        )));
+    }
+    Ok(to_api_session(node, state, session))
 }
 
 pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {
@@ -61,7 +84,7 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         state: session.state(),
         epoch: session.epoch(),
         binding: create_binding(node, state, session),
-        saved_snapshot: session.saved().map(|saved| api::SavedSnapshot {
+        saved_snapshot: session.get_archived_snapshot().map(|saved| api::SavedSnapshot {
             id: saved.id.to_string(),
             saved_at: jiff::Timestamp::from_millisecond(saved.unix_millis).unwrap_or_default(),
             integrity: saved.integrity,

@@ -1,11 +1,15 @@
 //! Backing up the state, verifying a host, and comparing the state with its VMs.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Path, State};
-use bytes::Bytes;
+use axum::response::IntoResponse;
+use futures::StreamExt;
+use http::header::CONTENT_TYPE;
 use sandplane_lifecycle::{Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{ListVms, VerifyHost};
@@ -29,9 +33,13 @@ use crate::node::Node;
         (status = "default", description = "Error", body = ApiError),
     )
 )]
-pub(super) async fn export_backup(State(node): State<Arc<Node>>) -> Result<Bytes, ApiError> {
+pub(super) async fn export_backup(
+    State(node): State<Arc<Node>>,
+) -> Result<impl IntoResponse, ApiError> {
     get_cluster_id(&read_recovered_state(&node).await?)?;
-    Ok(node.replica.export_backup().await?)
+    // The head precedes the encoding, so a client has no reason to ask a second replica.
+    let blocks = node.replica.export_backup().await?.map(Ok::<_, Infallible>);
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(blocks)))
 }
 
 /// Test that a host answers at its URL, accepts the current token and can write to the object store.

@@ -13,6 +13,7 @@ mod inspection;
 mod problems;
 mod resume;
 mod sessions;
+mod store;
 mod uploads;
 mod verification;
 pub(crate) mod wait;
@@ -31,6 +32,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use self::access::{Role, require_role};
 use self::admission::{RequestClass, require_permit};
 use self::conversions::to_api_error;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 
 #[derive(OpenApi)]
@@ -46,6 +48,7 @@ use crate::node::Node;
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
+        store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
     )
 )]
 struct ApiDocument;
@@ -77,6 +80,10 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/uploads", get(uploads::list_uploads))
+        .route("/v1/store", get(store::get_store_status))
+        .route("/v1/store/seal", post(store::seal_timeline))
+        .route("/v1/store/open", post(store::open_timeline))
+        .route("/v1/store/abandon", post(store::abandon_timeline))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
@@ -107,5 +114,5 @@ async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
 
 /// Commits a client's command. A refusal becomes the matching error response.
 async fn commit(node: &Node, command: impl Into<Command>) -> Result<Accepted, ApiError> {
-    node.propose(command).await?.map_err(to_api_error)
+    node.propose_with_timeout(command.into(), ARCHIVE_TIMEOUT, || {}).await?.map_err(to_api_error)
 }

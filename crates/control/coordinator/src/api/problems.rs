@@ -5,6 +5,7 @@ use sandplane_protocol::api::Host;
 use sandplane_protocol::inspection::{Overview, Problem, ReplicaStatus, Severity};
 
 const MAX_NAMED_HOST_COUNT: usize = 5;
+const MAX_ARCHIVE_LAG_MILLIS: u64 = 30_000;
 
 /// Returns the problems that the other fields of `overview` show, errors first.
 pub(super) fn list_problems(overview: &Overview) -> Vec<Problem> {
@@ -55,6 +56,35 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
         problems.push(Problem::error(
             "replica_store_failing",
             format!("{count} replicas cannot use the object store; their logs give the cause"),
+        ));
+    }
+    // One replica that hears from nobody lags although the archive advances.
+    let statuses = overview.replicas.iter().filter_map(|replica| replica.status);
+    let lag_millis =
+        statuses.filter(|status| status.is_ready).map(|status| status.archive_lag_millis).min();
+    if count_replicas(|status| status.is_ready && status.is_store_sealed) > 0 {
+        problems.push(Problem::error(
+            "store_sealed",
+            "the bucket is sealed for a move, so nothing is saved, created or deleted; finish the \
+             move with `fleet store open`",
+        ));
+    } else if let Some(lag_millis @ MAX_ARCHIVE_LAG_MILLIS..) = lag_millis {
+        problems.push(Problem::error(
+            "archive_lagging",
+            format!(
+                "the log has not been archived for {} s, so saves, creates and deletes wait; the \
+                 leader's log gives the cause",
+                lag_millis / 1000
+            ),
+        ));
+    }
+    if let count @ 1.. = count_replicas(|status| status.is_collection_failing) {
+        problems.push(Problem::error(
+            "collection_failing",
+            format!(
+                "{count} replicas cannot list or delete objects, so the data of deleted sessions stays \
+                 in the object store; their logs give the cause"
+            ),
         ));
     }
     if let count @ 1.. = overview.rollback_required_count {

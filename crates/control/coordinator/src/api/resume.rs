@@ -32,6 +32,7 @@ use super::waiters::Priority;
 use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::hosts::bindings::BindingWatch;
 use crate::node::{Node, ReturnedBinding};
 
@@ -285,8 +286,14 @@ pub(super) async fn wait_for_binding(
         let death = wait_for_confirmed_corruption(node, id, accepted).await;
         return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
     }
-    let (watch, limit) =
-        (BindingWatch::new(node, id), (HOST_TIMEOUT, "the host to apply the binding"));
+    // The host decides, because it can know a later archived index than this replica.
+    let run_index = node.read(|state| Some(state.get_session(id)?.get_run_index()));
+    let limit = if run_index > Some(node.archive.get_index()) {
+        (ARCHIVE_TIMEOUT, "the object store to archive the log, and the host to apply the binding")
+    } else {
+        (HOST_TIMEOUT, "the host to apply the binding")
+    };
+    let watch = BindingWatch::new(node, id);
     let wait = wait_for_session(node, id, limit, |state, session| {
         let is_pending =
             session.state() == SessionState::Active && !watch.is_applied(state, session);

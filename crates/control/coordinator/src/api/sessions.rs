@@ -15,17 +15,18 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
 
-use super::admission::reserve_wait;
+use super::admission::{begin_wait, reserve_wait};
 use super::checkpoint::wait_for_checkpoint;
 use super::commit;
-use super::conversions::{read_session, to_api_error, to_api_session};
+use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
 use super::resume::wait_for_binding;
-use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
+use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
 use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 use crate::tombstones::{has_tombstone, write_tombstone};
 
@@ -74,13 +75,21 @@ pub(super) async fn create_session(
         state
             .get_session(&id)
             .filter(is_settled)
-            .map(|session| to_api_session(&node, state, &session))
-    });
+            .map(|session| describe_session(&node, state, &session))
+            .transpose()
+    })?;
     let is_creating = accepted.is_new
         || (existing.is_none()
             && node.read(|state| state.get_session(&id).is_some_and(|it| it.saved().is_none())));
     let session = match existing {
-        Some(session) => session,
+        Some(session) => {
+            // Only a VM that has served shows that the create is archived.
+            if session.state != SessionState::Active {
+                let run_index = node.read(|state| Some(state.get_session(&id)?.get_run_index()));
+                node.wait_for_archive(run_index.unwrap_or_default(), ARCHIVE_TIMEOUT).await?;
+            }
+            session
+        }
         None => wait_for_binding(&node, &id, accepted).await?.0,
     };
     if is_creating && session.state != SessionState::Active {
@@ -121,7 +130,12 @@ pub(super) async fn get_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
 ) -> Result<Json<api::Session>, ApiError> {
-    read_session(&node, &read_recovered_state(&node).await?, &id).map(Json)
+    let mut state = read_recovered_state(&node).await?;
+    if state.get_session(&id).is_some_and(|session| is_idle_before_archive(&session)) {
+        wait_for_archived_save(&node, &id).await?;
+        state = node.read(Clone::clone);
+    }
+    read_session(&node, &state, &id).map(Json)
 }
 
 /// List sessions in ascending order of id.
@@ -145,8 +159,8 @@ pub(super) async fn list_sessions(
     let sessions: Vec<_> = matches
         .by_ref()
         .take(limit as usize)
-        .map(|it| to_api_session(&node, &state, &it))
-        .collect();
+        .map(|session| describe_session(&node, &state, &session))
+        .collect::<Result<_, _>>()?;
     let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
     Ok(Json(api::SessionList { sessions, next_cursor }))
 }
@@ -244,7 +258,11 @@ pub(super) async fn delete_session(
         )));
     }
     check_restored_store(&node, &id).await?;
-    commit(&node, SessionCommand::Delete(id.clone(), query.epoch)).await?;
+    let command = SessionCommand::Delete(id.clone(), query.epoch).into();
+    let outcome = node
+        .propose_with_timeout(command, ARCHIVE_TIMEOUT, || begin_wait(&node, &id, Priority::Upload))
+        .await?;
+    outcome.map_err(to_api_error)?;
     let destruction = wait_for_session(
         &node,
         &id,

@@ -8,6 +8,7 @@ use sandplane_protocol::{ApiError, ErrorCode};
 
 use super::admission::begin_wait;
 use super::waiters::Priority;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 
 /// Limit on waiting for a host to answer a message.
@@ -33,6 +34,17 @@ pub(crate) async fn watch_quorum(node: Arc<Node>) {
 pub(super) fn describe_removal(id: &SessionId) -> ApiError {
     ErrorCode::Unavailable
         .with_message(format_args!("session {id} was deleted and removed during the request"))
+}
+
+/// Waits until the snapshot that `id` has recorded now is archived (R29).
+pub(super) async fn wait_for_archived_save(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let recorded_id = node.read(|state| state.get_record(id)?.saved_id());
+    let limit = (ARCHIVE_TIMEOUT, "the object store to archive the record of the snapshot");
+    let is_archived = |_: &ClusterState, session: &Session| {
+        let archived_id = session.get_archived_snapshot().map(|saved| saved.id);
+        (!session.is_save_unarchived() || archived_id >= recorded_id).then_some(Ok(()))
+    };
+    wait_for_session(node, id, limit, is_archived).await
 }
 
 /// Calls `check` after each change of the session until it returns `Some`.

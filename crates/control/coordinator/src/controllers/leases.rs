@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Command, GrantDecision, HostCommand, Instant, LeaseState, LeaseTimers, LogIndex,
-    Term,
+    AssignmentUpdate, ClusterState, Command, GrantDecision, HostCommand, Instant, LeaseState,
+    LeaseTimers, LogIndex, Term,
 };
 use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity};
@@ -98,9 +98,11 @@ impl LeaseController<'_> {
                 _ => self.cluster.replica.confirm_leadership().await.map_err(ApiError::from)?,
             };
             log_check.await?;
+            let log = self.cluster.get_log_status();
             let decide = |timers: &mut LeaseTimers, state: &ClusterState| {
                 let host = find_sender(state, &heartbeat.sender)?;
-                let update = host.get_assignment_update(heartbeat.applied_index);
+                let update =
+                    AssignmentUpdate { log, ..host.get_assignment_update(heartbeat.applied_index) };
                 if heartbeat.applied_index > update.index {
                     return Err(Fenced::StateRestored);
                 }

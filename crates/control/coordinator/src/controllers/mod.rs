@@ -3,8 +3,10 @@
 //! Each controller owns its state, and imports no other. They communicate through the log, and ask
 //! [`crate::gate::RecoveryGate`] whether they can trust it.
 
+pub(crate) mod archive;
 pub(crate) mod collection;
 pub(crate) mod leases;
 pub(crate) mod placement;
 pub(crate) mod recovery;
 pub(crate) mod verification;
+pub(crate) mod waits;

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use futures::future::{self, join_all};
 use parking_lot::Mutex;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{ClusterState, Epoch, Intent, Session, SessionId};
 use sandplane_protocol::rpc::Rpc;
 use sandplane_runtime::Backoff;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use serde::{Deserialize, Serialize};
 
 use super::batches::Batch;
 use crate::node::Node;
@@ -23,11 +23,11 @@ const INITIAL_QUERY_DELAY: Duration = Duration::from_millis(300);
 const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
 
 /// Asks for the session's epoch, if the replica knows that its host has applied it.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct GetAppliedEpoch(SessionId);
 
 impl Rpc for GetAppliedEpoch {
-    const PATH: &'static str = "/node/v3/applied-epoch";
+    const PATH: &'static str = "/node/v5/applied-epoch";
     type Reply = Option<Epoch>;
 }
 

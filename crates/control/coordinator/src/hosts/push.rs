@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use futures::future::join_all;
-use sandplane_lifecycle::{HostId, Term};
+use sandplane_lifecycle::{HostId, LogIndex, Term};
 use sandplane_protocol::host_stream::ReplicaMessage;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_testpoint::{buggify, record_coverage};
@@ -43,7 +43,12 @@ pub(super) async fn relay_assignments(
 /// Pushes each change as soon as it is applied, and after an election those that the previous
 /// leader may not have sent.
 pub(crate) async fn push_assignments(node: Arc<Node>) {
-    futures::join!(push_changes(&node), announce_elections(&node), request_relays(&node));
+    futures::join!(
+        push_changes(&node),
+        push_archive_progress(&node),
+        announce_elections(&node),
+        request_relays(&node)
+    );
 }
 
 async fn push_changes(node: &Node) {
@@ -59,6 +64,25 @@ async fn push_changes(node: &Node) {
                 expect_acknowledgement(node, host);
             }
         }
+    }
+}
+
+/// Pushes each archived index, only to the hosts with a VM that waits for it (R29).
+async fn push_archive_progress(node: &Node) {
+    let (mut position, mut previous_index) = (None, LogIndex::default());
+    loop {
+        let index = position.insert(node.archive.wait_for_position_after(position).await).index;
+        let state = node.read(Clone::clone);
+        let changed_hosts = state.hosts().filter(|host| host.assignment_index() > previous_index);
+        for host in changed_hosts.filter(|host| host.has_vm_released_between(previous_index, index))
+        {
+            node.changes.outdated_hosts.insert(host.id().clone());
+            if node.is_leader() {
+                let expected = (host.id().clone(), LogIndex::default(), index);
+                node.host_streams.expected_acknowledgements.insert(expected);
+            }
+        }
+        previous_index = index;
     }
 }
 
@@ -78,7 +102,7 @@ async fn announce_elections(node: &Node) {
 
 fn expect_acknowledgement(node: &Node, host: HostId) {
     if let Some(index) = node.read(|state| Some(state.get_host(&host)?.assignment_index())) {
-        node.host_streams.expected_acknowledgements.insert((host, index));
+        node.host_streams.expected_acknowledgements.insert((host, index, LogIndex::default()));
     }
 }
 
@@ -87,10 +111,12 @@ async fn request_relays(node: &Node) {
     loop {
         let mut changes = streams.expected_acknowledgements.take_all().await;
         node.runtime.sleep(RELAY_DELAY).await;
-        changes.retain(|(host, index)| {
-            streams.get_contact(host).is_none_or(|contact| contact.applied_index < *index)
+        changes.retain(|(host, applied_index, archived_index)| {
+            streams.get_contact(host).is_none_or(|contact| {
+                contact.applied_index < *applied_index || contact.archived_index < *archived_index
+            })
         });
-        let mut hosts: Vec<_> = changes.into_iter().map(|(host, _)| host).collect();
+        let mut hosts: Vec<_> = changes.into_iter().map(|(host, ..)| host).collect();
         hosts.dedup();
         if hosts.is_empty() {
             continue;

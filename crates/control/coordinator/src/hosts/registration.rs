@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use sandplane_lifecycle::{Host, HostCommand, LogIndex, Registration};
+use sandplane_lifecycle::{AssignmentUpdate, Host, HostCommand, LogIndex, Registration};
 use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
@@ -66,12 +66,16 @@ pub(super) async fn register_host(
     };
     // The state below shows the outcome, also of an earlier copy of this request.
     propose_host_command(&node, HostCommand::Register(registration)).await?;
+    let log = node.get_log_status();
     node.read(|state| {
         Ok(Message(match state.get_host(&id) {
             Some(host) if host.start_nonce() == start_nonce => RegisterReply::Registered {
                 identity: get_identity(state, host)?,
                 timeouts: get_host_timeouts(&node, host),
-                update: host.get_assignment_update(LogIndex::default()),
+                update: Box::new(AssignmentUpdate {
+                    log,
+                    ..host.get_assignment_update(LogIndex::default())
+                }),
             },
             host => {
                 RegisterReply::WrongIncarnation(host.map(Host::incarnation).unwrap_or_default())

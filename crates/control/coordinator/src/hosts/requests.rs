@@ -32,7 +32,7 @@ use crate::tombstones::record_lookups;
 pub(super) struct ForwardedHeartbeat(Heartbeat);
 
 impl Rpc for ForwardedHeartbeat {
-    const PATH: &'static str = "/node/v3/forwarded-heartbeat";
+    const PATH: &'static str = "/node/v5/forwarded-heartbeat";
     type Reply = Result<HeartbeatReply, RequestFailure>;
 }
 

@@ -11,9 +11,10 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostHealth, Instant, Intent, LogIndex};
+use sandplane_lifecycle::{AssignmentUpdate, HostHealth, Instant, Intent, LogIndex};
 use sandplane_protocol::host_stream::{
-    HostMessage, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR, ReplicaMessage,
+    HostMessage, HostProgress, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR,
+    ReplicaMessage,
 };
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::stream::{MessageReceiver, MessageSender, StreamError, accept_stream};
@@ -58,8 +59,8 @@ pub(super) struct OpenStream {
 
 #[derive(Default)]
 struct PushProgress {
-    /// The host has applied this index, or will have once it has read the stream.
-    sent_index: LogIndex,
+    /// The host has this progress, or will have once it has read the stream.
+    sent: HostProgress,
     subscribed_until: Instant,
     /// The reports that are being committed. Each ends with a push.
     open_report_count: usize,
@@ -76,10 +77,11 @@ impl OpenStream {
             && (self.identity.incarnation, self.number) > (other.identity.incarnation, other.number)
     }
 
-    fn record_applied_index(&self, index: LogIndex) {
+    fn record_progress(&self, acknowledged: HostProgress) {
         let (mut progress, mut contact) = (self.progress.lock(), self.contact.lock());
-        progress.sent_index = progress.sent_index.max(index);
-        contact.applied_index = contact.applied_index.max(index);
+        progress.sent.applied_index = progress.sent.applied_index.max(acknowledged.applied_index);
+        contact.applied_index = contact.applied_index.max(acknowledged.applied_index);
+        contact.archived_index = contact.archived_index.max(acknowledged.archived_index);
     }
 
     /// Returns whether the host has recently chosen this replica for a heartbeat.
@@ -115,24 +117,28 @@ impl OpenStream {
         output
     }
 
-    /// Sends the host's changes after `sent_index`, if it has any.
+    /// Sends the host's changes after `sent.applied_index`, or an archived index that releases a VM.
     pub(super) fn push_assignments(&self, node: &Node, urgency: Urgency) {
         let mut progress = self.progress.lock();
+        let (sent, log) = (progress.sent, node.get_log_status());
+        let archived_index = log.get_archived_index().max(sent.archived_index);
         let update = node.read(|state| {
             let host = find_sender(state, &self.identity).ok()?;
-            (progress.sent_index < host.assignment_index())
-                .then(|| host.get_assignment_update(progress.sent_index))
+            let is_release = host.has_vm_released_between(sent.archived_index, archived_index);
+            (is_release || sent.applied_index < host.assignment_index())
+                .then(|| (host.get_assignment_update(sent.applied_index), is_release))
         });
-        let Some(update) = update else { return };
-        let has_resume_step = update.assignments.iter().any(|assignment| {
-            matches!(assignment.intent, Intent::Restore | Intent::Serve { is_confirmed: false })
-        });
-        if urgency == Urgency::MayJoinReply && progress.open_report_count > 0 && !has_resume_step {
+        let Some((update, is_release)) = update else { return };
+        let is_awaited = is_release
+            || update.assignments.iter().any(|assignment| {
+                matches!(assignment.intent, Intent::Restore | Intent::Serve { is_confirmed: false })
+            });
+        if urgency == Urgency::MayJoinReply && progress.open_report_count > 0 && !is_awaited {
             return;
         }
-        let index = update.index;
-        if self.try_send(&ReplicaMessage::Assignments(update)) {
-            progress.sent_index = index;
+        let applied_index = update.index.max(sent.applied_index);
+        if self.try_send(&ReplicaMessage::Assignments(AssignmentUpdate { log, ..update })) {
+            progress.sent = HostProgress { applied_index, archived_index };
         }
     }
 }
@@ -180,8 +186,14 @@ async fn serve_stream(
         return Err(StreamEnd::UnexpectedMessage);
     };
     caller.check_host(&identity.host)?;
-    let progress = Mutex::new(PushProgress { sent_index: applied_index, ..Default::default() });
-    let contact = HostContact { is_connected: true, applied_index, health: HostHealth::default() };
+    let sent = HostProgress { applied_index, archived_index: LogIndex::default() };
+    let progress = Mutex::new(PushProgress { sent, ..Default::default() });
+    let contact = HostContact {
+        is_connected: true,
+        applied_index,
+        archived_index: sent.archived_index,
+        health: HostHealth::default(),
+    };
     let stream = Arc::new(OpenStream {
         identity,
         number,
@@ -239,11 +251,6 @@ async fn receive_messages(
         };
         is_idle = false;
         stream.caller.check_not_revoked()?;
-        if let HostMessage::Request { applied_index, .. } | HostMessage::Applied(applied_index) =
-            message
-        {
-            stream.record_applied_index(applied_index);
-        }
         // The stream that has superseded this one may have been that of a fenced agent.
         if let HostMessage::Request {
             request: HostRequest::Ping | HostRequest::Heartbeat { .. },
@@ -254,6 +261,7 @@ async fn receive_messages(
         }
         match message {
             HostMessage::Request { id, applied_index, request } => {
+                stream.record_progress(HostProgress { applied_index, ..HostProgress::default() });
                 let (open_requests, limit) = match request {
                     HostRequest::Heartbeat { .. } => {
                         let interval = node.config.timeouts.heartbeat_interval();
@@ -281,7 +289,7 @@ async fn receive_messages(
                     caller.send(result).ok();
                 }
             }
-            HostMessage::Applied(_) => {}
+            HostMessage::Applied(progress) => stream.record_progress(progress),
         }
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct HostContact {
     pub(crate) is_connected: bool,
     /// The latest assignment index that the host has acknowledged.
     pub(crate) applied_index: LogIndex,
+    /// The latest archived index that the host has acknowledged.
+    pub(crate) archived_index: LogIndex,
     pub(crate) health: HostHealth,
 }
 
@@ -47,8 +49,8 @@ pub(crate) struct HostStreams {
     /// Lock order: the replicated state, then this.
     hosts: Mutex<BTreeMap<HostId, HostEntry>>,
     tasks: Arc<Mutex<StreamTasks>>,
-    /// The hosts for which this replica, as the leader, has had a change at this index.
-    pub(super) expected_acknowledgements: WorkSet<(HostId, LogIndex)>,
+    /// The assignment index and the archived index that this replica, as the leader, has had for each host.
+    pub(super) expected_acknowledgements: WorkSet<(HostId, LogIndex, LogIndex)>,
     pub(super) forwarded_heartbeats: BatchedCalls<ForwardedHeartbeat>,
     pub(super) epoch_queries: BatchedCalls<GetAppliedEpoch>,
 }

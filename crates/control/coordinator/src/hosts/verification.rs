@@ -28,7 +28,7 @@ type VerificationReply = <VerifyHost as Rpc>::Reply;
 pub(crate) struct RelayVerification(VerifyHost);
 
 impl Rpc for RelayVerification {
-    const PATH: &'static str = "/node/v4/host-verification";
+    const PATH: &'static str = "/node/v5/host-verification";
     /// `Err` is a refusal at the host's URL. An error of this call itself says nothing about the host.
     type Reply = Result<VerificationReply, ApiError>;
 }

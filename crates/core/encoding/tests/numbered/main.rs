@@ -3,3 +3,4 @@
 #![allow(clippy::unwrap_used)]
 
 mod evolution;
+mod released_tags;

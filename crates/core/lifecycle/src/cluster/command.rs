@@ -4,9 +4,10 @@ use sandplane_encoding::{DecodeError, Numbered};
 
 use super::transaction::Transaction;
 use crate::{
-    CatalogCommand, ClusterId, ClusterState, Effect, EventCause, HostCommand, IntegrityCommand,
-    LegacyCommand, LogIndex, Outcome, PlacementCommand, RecoveryCommand, RecoveryPhase, Refusal,
-    ResumeStage, RulesVersion, SessionCommand, SessionId, StoreCommand, Term, legacy,
+    ArchiveCommand, CatalogCommand, ClusterId, ClusterState, Effect, EventCause, HostCommand,
+    IntegrityCommand, LegacyCommand, LogIndex, Outcome, PlacementCommand, RecoveryCommand,
+    RecoveryPhase, Refusal, ResumeStage, RulesVersion, SessionCommand, SessionId, StoreCommand,
+    Term, legacy,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -45,6 +46,9 @@ pub enum Command {
     /// See [`LegacyCommand`].
     #[tag(73)]
     Legacy(LegacyCommand),
+    /// Concerns the waits for the archived log.
+    #[tag(74)]
+    Archive(ArchiveCommand),
 }
 
 /// What [`ClusterState::apply`] must know about a subject's command before it applies it.
@@ -93,6 +97,7 @@ define_subjects! {
     Recovery(RecoveryCommand),
     Store(StoreCommand),
     Legacy(LegacyCommand),
+    Archive(ArchiveCommand),
 }
 
 impl Command {
@@ -131,6 +136,7 @@ impl Command {
             Self::Integrity(command) => command.apply(transaction),
             Self::Recovery(command) => command.apply(transaction),
             Self::Store(command) => command.apply(transaction),
+            Self::Archive(command) => command.apply(transaction),
             Self::Legacy(command) => command.apply(transaction),
         }
     }
@@ -146,6 +152,7 @@ impl ClusterState {
         let cause = subject_command.map_or(EventCause::Other, |command| command.get_cause(self));
         let session_id = subject_command.and_then(SubjectCommand::get_session_id).cloned();
         let mut transaction = Transaction::new(self, index, cause);
+        transaction.delays_vms = command.get_archive_wait().delays_vms;
         let result = command.apply(&mut transaction, term);
         if let (Some(id), Err(refusal)) = (session_id, &result) {
             transaction.record_rejection(&id, refusal.to_string());

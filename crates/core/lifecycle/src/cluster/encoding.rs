@@ -17,8 +17,8 @@ use super::placement::{AvailableHosts, RebalancingBudget};
 use super::session::records::StoredRecord;
 use super::session::tombstones::Removals;
 use super::{
-    ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, catalog,
-    recovery, store,
+    ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, archive,
+    catalog, recovery, store,
 };
 use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, legacy};
 
@@ -62,6 +62,8 @@ pub(crate) struct Header {
     pub(crate) recovery: recovery::ClusterFields,
     #[tag(16)]
     pub(crate) store: store::ClusterFields,
+    #[tag(17)]
+    pub(crate) archive: archive::ClusterFields,
 }
 
 impl ClusterState {
@@ -100,6 +102,7 @@ impl ClusterState {
             catalog,
             recovery,
             store,
+            archive,
             host_ring: _,
             template_hosts: _,
             sessions: _,
@@ -129,6 +132,7 @@ impl ClusterState {
             catalog,
             recovery,
             store,
+            archive,
         }
     }
 
@@ -150,6 +154,7 @@ impl ClusterState {
             catalog: header.catalog,
             recovery: header.recovery,
             store: header.store,
+            archive: header.archive,
             ..Self::default()
         }
     }

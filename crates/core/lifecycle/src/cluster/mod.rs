@@ -4,6 +4,7 @@
 //! `fields.rs` has its part of the records. Each of those types has its own tags, so a new command or
 //! field changes one subject's files.
 
+pub(crate) mod archive;
 pub(crate) mod catalog;
 pub(crate) mod command;
 pub(crate) mod encoding;
@@ -23,6 +24,8 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 
+pub use self::archive::command::ArchiveCommand;
+pub use self::archive::exceptions::ArchiveWait;
 pub use self::catalog::Template;
 pub use self::catalog::command::CatalogCommand;
 pub use self::catalog::template_damage::TemplateDamage;
@@ -51,7 +54,7 @@ use self::session::shared_specs::SharedSpecs;
 use self::session::tombstones::Removals;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure};
 pub use self::store::command::StoreCommand;
-pub use self::store::{BindingBasis, StoreId};
+pub use self::store::{BindingBasis, InvalidTimelineId, StoreId};
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName};
 
 /// Every session, host and template. The maps are persistent, so a clone takes constant time.
@@ -93,6 +96,7 @@ pub struct ClusterState {
     catalog: catalog::ClusterFields,
     recovery: recovery::ClusterFields,
     store: store::ClusterFields,
+    archive: archive::ClusterFields,
 }
 
 impl ClusterState {

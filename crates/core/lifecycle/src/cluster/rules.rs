@@ -38,6 +38,7 @@ pub enum RulesVersion {
     Version4,
     /// The rules of the first release after e5be025f.
     ///
+    /// - Assignments name the archived index for which their effects wait.
     /// - A rollback that gives up a VM makes its host verify the snapshot, and its activation waits for
     ///   a pending verification.
     Version5,

@@ -14,6 +14,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) effect: Effect,
     /// The cause of the transitions that are stored from now on.
     pub(crate) cause: EventCause,
+    /// Whether the VMs of the sessions that are stored from now on wait until this entry is archived.
+    pub(crate) delays_vms: bool,
     /// The budget after the placements so far. It is stored with their sessions.
     pub(crate) rebalancing_budget: Cell<RebalancingBudget>,
 }
@@ -26,6 +28,7 @@ impl<'a> Transaction<'a> {
             accepted: Accepted { index, is_new: true, rollback_count: 0 },
             effect: Effect::default(),
             cause,
+            delays_vms: true,
         }
     }
 
@@ -69,6 +72,7 @@ impl<'a> Transaction<'a> {
         if let Some(previous) = &previous {
             self.fence_earlier_resumes(previous, &mut session);
         }
+        self.add_archive_waits(previous.as_deref(), &mut session);
         self.state.update_indexes(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
         self.state.rebalancing_budget = self.rebalancing_budget.get();

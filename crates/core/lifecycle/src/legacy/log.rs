@@ -72,7 +72,7 @@ define_frozen_enum! {
         RecordLookup(session: SessionId, removal_index: LogIndex, has_tombstone: bool) =>
             SessionCommand::RecordLookup { session, removal_index, has_tombstone },
         BindStore(id: StoreId, addresses: BTreeMap<u64, String>, basis: BindingBasis) =>
-            StoreCommand::BindStore(id, addresses, basis),
+            LegacyCommand::BindStore(id, addresses, basis),
         FencedResume(id: SessionId, options: ResumeOptions, fence: ResumeFence) =>
             SessionCommand::Resume(id, options.into(), Some(fence)),
         ReportInventory(host: HostId, incarnation: Incarnation, inventory: VmInventory) =>
@@ -83,7 +83,7 @@ define_frozen_enum! {
             HostCommand::ClaimDrain(host, generation, id),
         RecordLostLog(counter_floor: u64) => RecoveryCommand::RecordLostLog(counter_floor),
         RecordStoreAcceptance(replica_id: u64, label: Option<String>) =>
-            StoreCommand::RecordStoreAcceptance(replica_id, label),
+            LegacyCommand::RecordStoreAcceptance(replica_id, label),
         NoteUnrecordedCapture(id: SessionId, capture: SnapshotId) =>
             RecoveryCommand::NoteUnrecordedCapture(id, capture),
         ScheduleRemovals(ids: Vec<SessionId>, time: Duration) =>

@@ -47,6 +47,7 @@ mod command;
 mod log;
 mod session;
 mod state;
+mod store;
 
 pub use self::command::LegacyCommand;
 pub(crate) use self::log::decode_command;

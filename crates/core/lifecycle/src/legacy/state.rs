@@ -136,7 +136,7 @@ define_frozen_struct! {
         header.store.is_store_unconfirmed = is_store_unconfirmed;
         header.store.is_store_accepted = is_store_accepted;
         header.store.acceptance_counter_floor = acceptance_counter_floor;
-        header.store.used_store_acceptances = used_store_acceptances;
+        drop(used_store_acceptances);
         header.recovery.lost_log_index = lost_log_index;
         header.recovery.unapplied_hints = unapplied_hints;
         header.catalog.abandoned_uploads = abandoned_uploads;

@@ -55,6 +55,7 @@ impl VmMachine {
     /// Returns the background actions that are due, and then one operation. The agent finishes that
     /// before it asks again, except for the background parts of `Restore` and `Upload`.
     pub fn next_actions(&mut self, host: &HostView) -> Vec<Action> {
+        self.track_archive_wait(host);
         let operation = self.next_operation(host);
         let mut actions = self.take_background_actions(host.now);
         actions.push(operation);
@@ -66,7 +67,7 @@ impl VmMachine {
             return Action::StopWork;
         }
         if self.intent() == Some(Intent::Retire) {
-            return self.next_retirement_action();
+            return self.next_retirement_action(host);
         }
         match self.process {
             Process::Unchecked => match &self.assignment {
@@ -102,12 +103,14 @@ impl VmMachine {
 
     /// The host's own check before a destroy. Retirement has already aborted the open requests,
     /// and admits no more.
-    fn next_retirement_action(&mut self) -> Action {
+    fn next_retirement_action(&mut self, host: &HostView) -> Action {
         let is_busy = self.upload.is_some() || self.process == Process::Restoring;
         if is_busy && !is_bug_planted("r4_destroy_ignores_upload") {
             Action::StopWork
         } else if self.process == Process::Destroyed {
             Action::Wait(None)
+        } else if self.is_awaiting_archive(host) {
+            self.next_unarchived_retirement_action(host)
         } else {
             Action::Destroy(DestroyPermit::new(self.key.clone()))
         }
@@ -130,6 +133,7 @@ impl VmMachine {
             .lease
             .valid_period(host.now)
             .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze)
+            .filter(|_| !self.is_awaiting_archive(host))
             .filter(|_| self.get_unstored_rollback_hint().is_none());
         let expected_run_state = match (period, self.eviction) {
             (Some(_), Some(Eviction::Accepted { grace_deadline }))
@@ -155,6 +159,7 @@ impl VmMachine {
             }
         }
         self.last_stored.iter_mut().for_each(|upload| upload.is_latest_state = false);
+        self.was_started = true;
         Action::Run(period)
     }
 

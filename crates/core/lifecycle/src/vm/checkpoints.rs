@@ -246,7 +246,7 @@ impl VmMachine {
         if policy.precopy_rounds == 0 || self.is_eviction_accepted() || !self.is_running(host) {
             return None;
         }
-        if self.upload.is_some() {
+        if self.upload.is_some() || self.is_save_unarchived() {
             return Some(self.next_upload_action(None, host));
         }
         if self.checkpoints.precopy_count >= policy.precopy_rounds {

@@ -4,8 +4,8 @@ use sandplane_testpoint::is_bug_planted;
 
 use super::{Damage, Eviction, HostView, Process, RunState, Upload, VmMachine};
 use crate::{
-    Assignment, Epoch, Instant, Intent, RestoreFailure, RestoreFailureKind, SnapshotPurpose,
-    StoredSnapshot, VmContents, VmEvent, VmReport,
+    Assignment, Epoch, Instant, Intent, RestoreFailure, RestoreFailureKind, SnapshotBasis,
+    SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport,
 };
 
 impl VmMachine {
@@ -121,7 +121,7 @@ impl VmMachine {
         let is_running = self.is_running(host);
         let upload = (self.upload.as_ref())
             .filter(|_| !self.is_upload_obsolete() && self.get_unconfirmed_snapshot().is_none());
-        if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload)) {
+        if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload, assignment)) {
             return Some(VmEvent::SnapshotStored(stored));
         }
         match assignment.intent {
@@ -136,7 +136,13 @@ impl VmMachine {
         }
     }
 
-    fn describe_upload(&self, upload: &Upload) -> Option<StoredSnapshot> {
+    fn describe_upload(&self, upload: &Upload, assignment: &Assignment) -> Option<StoredSnapshot> {
+        let is_saved = assignment.saved_id() == Some(upload.id);
+        let has_exited = self.process == Process::Exited;
+        // A snapshot that may inherit damage is recorded only as the last one of a VM that has exited.
+        let is_recordable =
+            upload.basis != SnapshotBasis::Incremental || !assignment.is_rewrite_required;
+        let awaits_archive = if is_saved { self.is_save_unarchived() } else { is_recordable };
         let purpose = match self.intent() {
             Some(Intent::Evict { attempt, .. })
                 if !self.is_eviction_accepted() && is_bug_planted("r5_precopy_counts_as_final") =>
@@ -144,17 +150,21 @@ impl VmMachine {
                 SnapshotPurpose::Eviction(attempt)
             }
             _ if !upload.is_latest_state => SnapshotPurpose::Checkpoint,
-            _ if self.process == Process::Exited => SnapshotPurpose::Exit,
-            _ if upload.is_from_earlier_eviction_epoch => SnapshotPurpose::Checkpoint,
-            // The snapshot is saved at once, and only the VM's retirement waits for the read-back. The
-            // VM has been frozen since the capture, which therefore answers any checkpoint request.
-            _ if self.is_eviction_accepted() && self.get_read_back_plan().is_some() => {
-                let assignment = self.assignment()?;
+            _ if upload.is_from_earlier_eviction_epoch && !has_exited => {
+                SnapshotPurpose::Checkpoint
+            }
+            // The snapshot is saved at once, and only the VM's retirement waits for the archive and the
+            // read-back, so a return meanwhile finds the VM. It has been frozen since the capture, which
+            // therefore answers any checkpoint request.
+            _ if (has_exited || self.is_eviction_accepted())
+                && (awaits_archive || self.get_read_back_plan().is_some()) =>
+            {
                 let checkpoint = assignment.pending_checkpoint;
                 let stored = upload.describe(SnapshotPurpose::Checkpoint)?;
-                return (assignment.saved_id() != Some(upload.id) || checkpoint.is_some())
+                return (!is_saved || checkpoint.is_some())
                     .then_some(StoredSnapshot { checkpoint, ..stored });
             }
+            _ if has_exited => SnapshotPurpose::Exit,
             Some(Intent::Evict { attempt, .. }) if self.is_eviction_accepted() => {
                 SnapshotPurpose::Eviction(attempt)
             }

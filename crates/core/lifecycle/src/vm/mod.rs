@@ -14,6 +14,7 @@
 
 mod actions;
 mod admission;
+mod archive;
 mod background;
 mod checkpoints;
 mod drain;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 pub use self::actions::Action;
 pub use self::admission::{AdmissionError, RequestTicket};
+pub use self::archive::VmEvidence;
 use self::background::BackgroundWork;
 use self::checkpoints::Checkpoints;
 pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
@@ -44,7 +46,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
-    ManifestDigest, RecordHint, RestoreFailure, VmContents, VmKey,
+    LogIndex, ManifestDigest, RecordHint, RestoreFailure, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -56,6 +58,8 @@ pub struct HostView {
     pub incarnation: Incarnation,
     /// The agent's lease.
     pub lease: HostLease,
+    /// The index up to which the agent knows that the log is archived.
+    pub archived_index: LogIndex,
     /// A VM without activity for this long is idle.
     pub idle_timeout: Duration,
     /// How long a forced eviction waits for open requests.
@@ -175,6 +179,10 @@ pub struct VmMachine {
     was_listed: bool,
     /// Whether this agent has seen the VM's process or its exit, or has tried to create it.
     was_found: bool,
+    /// Whether this agent has tried to run the VM.
+    was_started: bool,
+    /// Set while [`Self::is_awaiting_archive`].
+    archive_wait_start: Option<Instant>,
     /// Whether only [`Observation::MachineRebooted`] shows the exit.
     is_exit_unverified: bool,
     /// Whether guest requests of an earlier agent or epoch may still be on their way to the guest.
@@ -223,6 +231,8 @@ impl VmMachine {
             process: Process::Unchecked,
             was_listed,
             was_found: false,
+            was_started: false,
+            archive_wait_start: None,
             is_exit_unverified: false,
             awaits_freeze: false,
             found_contents: VmContents::Unknown,
@@ -474,6 +484,7 @@ impl VmMachine {
         let period = host.lease.valid_period(host.now);
         self.get_leased_assignment(host).is_some()
             && !self.awaits_freeze
+            && !self.is_awaiting_archive(host)
             && self.get_unstored_rollback_hint().is_none()
             && period
                 .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))

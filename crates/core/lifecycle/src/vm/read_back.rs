@@ -92,7 +92,10 @@ impl VmMachine {
         // A rewrite inherits no page that the VM holds.
         let is_rewrite = self.is_rewrite_required(assignment)
             || self.upload.as_ref().is_some_and(|it| it.basis != SnapshotBasis::Incremental);
+        let inherits_nothing = assignment.template.is_none()
+            && self.upload.as_ref().is_some_and(|upload| upload.parent.is_none());
         let is_needed = self.get_eviction_epoch().is_some()
+            && !inherits_nothing
             && (self.is_eviction_accepted()
                 || assignment.is_drain
                 || assignment.deferred_drain_epoch.is_some())

@@ -108,6 +108,7 @@ impl VmMachine {
                 Action::StopWork
             }
             Some(_) => Action::Wait(None),
+            None if self.is_save_unarchived() => Action::Wait(None),
             None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {
                 self.start_upload(assignment, host)
             }
@@ -227,7 +228,6 @@ impl VmMachine {
             && self.is_eviction_accepted()
             && !upload.is_from_earlier_eviction_epoch;
         let has_exited = self.process == Process::Exited && assignment.intent != Intent::Retire;
-        let is_read_back = is_same_eviction && upload.basis == SnapshotBasis::Incremental;
-        upload.is_latest_state && (is_read_back || has_exited)
+        upload.is_latest_state && (is_same_eviction || has_exited)
     }
 }

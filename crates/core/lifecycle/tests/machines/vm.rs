@@ -1,5 +1,6 @@
 //! The host's VM state machine, driven by the coordinator's real assignments.
 
+mod archive;
 mod reports;
 mod rewrites;
 
@@ -33,6 +34,7 @@ impl Agent {
             now,
             incarnation,
             lease,
+            archived_index: LogIndex(u64::MAX),
             idle_timeout: IDLE_TIMEOUT,
             eviction_grace_period: GRACE_PERIOD,
             checkpoints: CheckpointPolicy::DISABLED,
@@ -77,6 +79,14 @@ impl Agent {
 
     pub(crate) fn commit(&mut self, command: impl Into<Command>) {
         self.cluster.commit(command);
+        if self
+            .cluster
+            .state
+            .get_first_unarchived_save()
+            .is_some_and(|index| index <= self.view.archived_index)
+        {
+            self.cluster.commit(ArchiveCommand::ConfirmSaves(self.view.archived_index));
+        }
         self.receive_assignment();
     }
 
@@ -85,7 +95,18 @@ impl Agent {
         serving_report.or_else(|| self.machine.get_pending_report(&self.view))
     }
 
+    /// Also sends the final report of a snapshot, if its record has made that pending.
     pub(crate) fn send_report(&mut self) {
+        let saved_id = self.cluster.get_session().saved_id();
+        self.send_one_report();
+        if self.cluster.get_session().saved_id() != saved_id
+            && matches!(self.get_pending_event(), Some(VmEvent::SnapshotStored(_)))
+        {
+            self.send_one_report();
+        }
+    }
+
+    fn send_one_report(&mut self) {
         let report = self.get_report().expect("a report is pending");
         self.commit(self.cluster.wrap_report("a", report));
     }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Instant, LogIndex, Observation, StoreId, Timeouts, VmEvent, VmReport,
+    AssignmentUpdate, Instant, LogIndex, LogStatus, Observation, StoreId, Timeouts, VmEvent,
+    VmReport,
 };
-use sandplane_protocol::host_stream::ConfirmedStore;
+use sandplane_protocol::host_stream::{ConfirmedStore, HostProgress};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::record_coverage;
 
@@ -15,10 +16,20 @@ use crate::coordinator::link::{LinkHandler, VmReports};
 use crate::host::Host;
 
 impl LinkHandler for Host {
-    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex {
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> Option<HostProgress> {
         let mut state = self.state.lock();
+        if update.log.is_replaced_by(&state.log) {
+            return None;
+        }
         self.apply_update(&mut state, update);
-        state.applied_index
+        Some(HostProgress {
+            applied_index: state.applied_index,
+            archived_index: state.archived_index,
+        })
+    }
+
+    fn is_timeline_replaced(&self, log: &LogStatus) -> bool {
+        log.is_replaced_by(&self.state.lock().log)
     }
 
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>) {

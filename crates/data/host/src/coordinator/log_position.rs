@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{ClusterId, Incarnation, StoreId};
-use sandplane_protocol::node::{HostIdentity, LogPosition};
+use sandplane_lifecycle::{ClusterId, Incarnation, LogStatus, StoreId};
+use sandplane_protocol::node::LogPosition;
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_runtime::{Disk, File};
 
@@ -28,7 +28,7 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Limit on the other clusters in a record, which must fit in `COPY_BYTES`.
-const MAX_OTHER_CLUSTERS: usize = 3;
+const MAX_OTHER_CLUSTERS: usize = 2;
 
 /// A trusted store id, and the latest incarnation that has learned it from the coordinators.
 pub(crate) type TrustedId = (StoreId, Incarnation);
@@ -88,11 +88,18 @@ fn decode_log_position(data: &[u8]) -> Option<PositionRecord> {
     let (checksum, record) = data.split_first_chunk::<CHECKSUM_BYTES>()?;
     let (&length, record) = record.split_first_chunk()?;
     let record = record.get(..u16::from_le_bytes(length).into())?;
-    decode_message(record).ok().filter(|_| crc32fast::hash(record).to_le_bytes() == *checksum)
+    if crc32fast::hash(record).to_le_bytes() != *checksum {
+        return None;
+    }
+    // A record of format version 4 ends before the status of the log.
+    let fields = decode_message(record)
+        .or_else(|_| decode_message(record).map(|fields| (fields, LogStatus::default())));
+    let ((identity, applied_index, ids), log) = fields.ok()?;
+    Some((LogPosition { identity, applied_index, log }, ids))
 }
 
-fn encode_log_position(position: &PositionRecord) -> Bytes {
-    let record = encode_message(position);
+fn encode_log_position((position, ids): &PositionRecord) -> Bytes {
+    let record = encode_message(&(&position.identity, position.applied_index, ids, position.log));
     let (checksum, length) = (crc32fast::hash(&record), record.len() as u16);
     let mut data = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &record].concat();
     data.resize(COPY_BYTES, 0);
@@ -139,8 +146,7 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
             let state = host.state.lock();
             let own_id = state.trusted_store_id.map(|id| (identity.cluster.clone(), id));
             let ids = own_id.into_iter().chain(state.foreign_store_ids.clone()).collect();
-            let (identity, applied_index) = (HostIdentity::clone(identity), state.applied_index);
-            (LogPosition { identity, applied_index }, ids)
+            (host.get_log_position(&state), ids)
         };
         let write = async {
             // The file may have been deleted. The previous handle serves at the limit on open files.
@@ -156,9 +162,11 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
             file = Some(replace_position_file(&*disk, &position).await?);
             Ok(())
         };
-        if let Err(error) = write.await {
-            tracing::debug!(%error, "cannot write {FILE_NAME}");
+        match write.await {
+            Ok(()) => host.state.lock().stored_timeline = position.0.log.timeline,
+            Err(error) => tracing::debug!(%error, "cannot write {FILE_NAME}"),
         }
+        host.position_signal.notify_waiters();
         host.runtime.sleep(MIN_WRITE_INTERVAL).await;
     }
 }

@@ -1,5 +1,6 @@
 //! The agent's messages to the coordinators.
 
+pub(crate) mod evidence;
 pub(crate) mod foreign_vms;
 pub(crate) mod handler;
 mod inventory;

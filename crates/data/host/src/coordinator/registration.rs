@@ -44,7 +44,7 @@ pub(crate) async fn register_host(
         capacity: config.capacity,
         platform: config.platform.clone(),
         coordinator_count: config.coordinator_urls.len(),
-        log_position,
+        log_position: log_position.clone(),
         listed_vms: counted_vms,
         is_disk_full: health_monitor.is_disk_full_at_start(&runtime).await,
     };
@@ -67,6 +67,18 @@ pub(crate) async fn register_host(
     host.state.lock().foreign_vms = foreign_vms.into_iter().map(|key| (key, None)).collect();
     if let Ok(record) = position_record {
         load_trusted_ids(&host, record);
+    }
+    if let Some(position) =
+        log_position.filter(|position| position.identity.cluster == host.identity.cluster)
+    {
+        let mut state = host.state.lock();
+        state.log = position.log;
+        // Replicas that have restarted during an outage of the store do not know the archived index.
+        if position.log.archived.map(|archived| archived.timeline)
+            == registration.update.log.timeline
+        {
+            state.archived_index = position.log.get_archived_index();
+        }
     }
     host.load_vms(own_vms, registration.update);
     drop(cache_pin);

@@ -77,10 +77,6 @@ impl KeySpace {
         format!("{}{id}/cluster-marker", self.format_marker_prefix())
     }
 
-    pub(crate) fn format_acceptance_marker_key(&self) -> String {
-        format!("{}accepted/cluster-marker", self.format_marker_prefix())
-    }
-
     /// Returns the key of the marker that releases without store ids wrote.
     pub(crate) fn format_unbound_marker_key(&self) -> String {
         format!("{}/cluster-marker", self.format_root(self.cluster.as_str()))

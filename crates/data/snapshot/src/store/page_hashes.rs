@@ -10,10 +10,10 @@ use sandplane_runtime::CpuWork;
 use super::reader::PackPages;
 use super::requests::Operation;
 use crate::RestoreError;
-use crate::corruption::ReadTarget;
 use crate::format::pack::{FrameRead, Pack, decode_index};
 use crate::format::{FormatError, Hash, ensure};
 use crate::io::Reservation;
+use crate::read::ReadTarget;
 
 /// The hash of every page of a pack, in address order.
 pub(crate) type PageHashes = Arc<[Hash]>;

@@ -9,11 +9,11 @@ use sandplane_runtime::CpuWork;
 use sandplane_vm::Geometry;
 
 use crate::RestoreError;
-use crate::corruption::ReadTarget;
 use crate::format::manifest::{Manifest, PackEntry};
 use crate::format::pack::{FrameRead, Pack};
 use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
 use crate::io::Reservation;
+use crate::read::ReadTarget;
 use crate::store::page_hashes::{HashSlot, create_page_decoder};
 use crate::store::requests::Operation;
 

@@ -12,10 +12,10 @@ use super::batch::Outcome;
 use super::prediction::Prediction;
 use super::{AttemptError, Upload};
 use crate::RestoreError;
-use crate::corruption::ReadTarget;
 use crate::format::Hash;
 use crate::format::address::find_index;
 use crate::format::pack::verify_pack;
+use crate::read::ReadTarget;
 use crate::store::reader::PackPages;
 
 /// An incremental upload reads the indexes of the packs that it overlaps most, up to this many.

@@ -72,9 +72,10 @@ fn each_damage_to_each_object_is_corruption_that_names_the_object() {
                 fixture.engine.verify(&snapshot).await.unwrap();
                 let key = damage.apply(&fixture, directory, extension);
                 let result = fixture.check_restore(&snapshot, &session.vm).await;
-                let Err(RestoreError::Corrupt(message)) = &result else {
+                let Err(RestoreError::Corrupt(object)) = &result else {
                     panic!("{damage:?} of {key} gave {result:?}");
                 };
+                let message = object.to_string();
                 assert!(message.contains(&key) && message.contains(expected), "{message}");
                 assert_eq!(fixture.engine.verify(&snapshot).await, result);
             });
@@ -282,8 +283,8 @@ fn read_back_finds_each_damage_to_an_inherited_pack_whose_pages_the_vm_holds() {
             read_back(&fixture, snapshot.clone(), 0..0, &Default::default()).await.unwrap();
             let key = damage.apply(&fixture, directory, ".pack");
             let result = read_back(&fixture, snapshot, 0..0, &Default::default()).await;
-            let Err(RestoreError::Corrupt(message)) = result else { panic!("{result:?}") };
-            assert!(message.contains(&key), "{message}");
+            let Err(RestoreError::Corrupt(object)) = result else { panic!("{result:?}") };
+            assert_eq!(object.key, key);
         });
     }
 }

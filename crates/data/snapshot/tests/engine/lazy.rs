@@ -454,8 +454,8 @@ fn changed_frame_with_a_matching_checksum_is_never_restored_and_fails_each_verif
                 engine.verify(saved).await,
                 engine.verify_objects(owner.unwrap_or(saved)).await.map(drop),
             ] {
-                let Err(RestoreError::Corrupt(message)) = result else { panic!("{result:?}") };
-                assert!(message.contains("hash in the index"), "{message}");
+                let Err(RestoreError::Corrupt(object)) = result else { panic!("{result:?}") };
+                assert!(object.cause.contains("hash in the index"), "{object}");
             }
             pager.check_contents(session);
         });

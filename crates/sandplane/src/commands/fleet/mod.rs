@@ -3,6 +3,7 @@
 mod backup;
 mod roll;
 mod status;
+mod store;
 mod verify;
 
 use std::path::PathBuf;
@@ -71,6 +72,9 @@ enum FleetCommand {
         /// The file, which is replaced atomically
         file: PathBuf,
     },
+    /// Move the cluster to another bucket: seal, copy, restart the replicas, open
+    #[command(subcommand)]
+    Store(store::StoreCommand),
     /// Check every byte of all saved snapshots and templates, and compare the hosts' VMs with the
     /// coordinators' table. Exits with 1 on a finding
     Verify(Box<verify::VerifyArguments>),
@@ -135,6 +139,9 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
         }
         FleetCommand::Backup { file } => return backup::write_backup(&client, &file, format).await,
+        FleetCommand::Store(command) => {
+            return store::run_store_command(&client, command, format).await;
+        }
         FleetCommand::Verify(arguments) => {
             return verify::verify_fleet(&client, &connection, &arguments, format).await;
         }

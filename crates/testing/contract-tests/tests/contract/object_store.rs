@@ -8,6 +8,7 @@ use crate::environment::Environment;
 
 declare_contract_tests!(
     put_replaces_the_whole_object,
+    create_has_one_winner_until_the_object_is_deleted,
     range_is_cut_at_the_end_of_the_object,
     first_byte_precedes_the_body,
     keys_are_stored_unchanged,
@@ -34,6 +35,17 @@ async fn put_replaces_the_whole_object(Environment { store, .. }: Environment) {
         store.put("put/key", data.clone()).await.unwrap();
         assert!(store.get("put/key", None).await.unwrap() == data, "length {length}");
     }
+}
+
+async fn create_has_one_winner_until_the_object_is_deleted(Environment { store, .. }: Environment) {
+    let creates = (0..8).map(|writer| store.create("create/key", vec![writer].into()));
+    let mut results = futures::future::join_all(creates).await;
+    let winner = store.get("create/key", None).await.unwrap();
+    assert_eq!(results.remove(winner[0].into()), Ok(()));
+    assert_eq!(results, vec![Err(StoreError::AlreadyExists); 7]);
+    assert_eq!(store.create("create/key", winner).await, Err(StoreError::AlreadyExists));
+    store.delete(&["create/key".to_owned()]).await.unwrap();
+    assert_eq!(store.create("create/key", "again".into()).await, Ok(()));
 }
 
 async fn range_is_cut_at_the_end_of_the_object(Environment { store, .. }: Environment) {

@@ -107,11 +107,12 @@ impl Preloader {
             host: host.clone(),
         };
         preloader.apply(Command::Initialize(id))?;
-        preloader.apply(Command::Store(StoreCommand::BindStore(
-            StoreId::FIRST,
-            Default::default(),
-            BindingBasis::Contents,
-        )))?;
+        preloader.apply(Command::Store(StoreCommand::OpenTimeline {
+            former: None,
+            timeline: StoreId::FIRST,
+            addresses: Default::default(),
+            basis: BindingBasis::Contents,
+        }))?;
         preloader.apply(Command::Host(HostCommand::Register(Registration {
             host,
             previous_incarnation: Incarnation::default(),

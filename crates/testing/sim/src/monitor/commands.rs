@@ -9,7 +9,6 @@ use sandplane_lifecycle::{
     RecoveryCommand, RecoveryPhase, SavedSnapshot, Session, SessionCommand, SessionId,
     SessionState, SnapshotBasis, VmEvent, VmId,
 };
-use sandplane_protocol::rpc::encode_message;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
@@ -28,7 +27,7 @@ impl Monitor {
         let AppliedCommand { term, index, command } = applied;
         let state = &mut *self.state.lock();
         let MonitorState { committed, log, completed_resumes, .. } = state;
-        let checksum = crc32fast::hash(&encode_message(&(term, &command)));
+        let checksum = crate::archive_check::compute_command_checksum(term, &command);
         if log.last_key_value().is_some_and(|(last_index, _)| index <= *last_index) {
             if log.get(&index) != Some(&checksum) {
                 let message = format!("index {index} was applied before, but not as {command:?}");
@@ -67,6 +66,10 @@ impl Monitor {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
             self.timeline.record(session.as_ref(), text);
+        }
+        state.archived_states.add_state(index, &state.committed);
+        for id in &effect.sessions {
+            self.report_result(Some(id), state.check_shown_snapshot(id));
         }
         let host_result = match &host_command {
             Some(command) => self.check_host_command(state, &previous_state, command, &outcome),

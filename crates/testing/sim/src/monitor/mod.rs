@@ -19,6 +19,7 @@ mod resumes;
 mod truth;
 mod undisturbed;
 mod vms;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -110,8 +111,9 @@ pub(crate) struct MonitorState {
     damage: integrity::DamageLog,
     /// The drain or undrain that each host has applied last.
     drain_requests: BTreeMap<HostId, hosts::DrainRequest>,
+    archived_states: waits::ArchivedStates,
     /// Checksum of each applied command.
-    log: BTreeMap<LogIndex, u32>,
+    pub(crate) log: BTreeMap<LogIndex, u32>,
 }
 
 struct Waiter {

@@ -24,6 +24,7 @@ pub(crate) fn parse_writer(key: &str) -> Option<SnapshotId> {
 
 impl Monitor {
     pub(super) fn observe_store_event(&self, machine: &Machine, key: &str, event: StoreEvent) {
+        self.observe_archive_event(key, event);
         // No promise within the fault model depends on a hint, and each is overwritten in place.
         if key.split('/').nth(2) == Some("hints") {
             return;
@@ -105,8 +106,8 @@ fn check_object_change(
     );
     let is_needed = || match truth {
         Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
-        // A replica deletes its challenge.
-        None => key.split('/').nth(2) != Some("replicas"),
+        // A replica deletes its challenge, and trims the archived log.
+        None => key.split('/').nth(2) != Some("replicas") && !key.starts_with("archive/"),
     };
     require!(
         !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),

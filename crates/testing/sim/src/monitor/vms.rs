@@ -27,8 +27,9 @@ impl Monitor {
             VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
             _ => {}
         });
-        let MonitorState { committed, sessions, preloaded, undisturbed, .. } =
-            &mut *self.state.lock();
+        let state = &mut *self.state.lock();
+        let wait_result = state.check_vm_wait(id, vm.key().vm, event);
+        let MonitorState { committed, sessions, preloaded, undisturbed, .. } = state;
         self.report_result(Some(id), super::undisturbed::check_vm(undisturbed, vm, event));
         let (truth, record) = (sessions.entry(id.clone()).or_default(), committed.get_record(id));
         let record = record.as_deref();
@@ -42,6 +43,7 @@ impl Monitor {
         if matches!(event, VmEvent::Ran { .. } | VmEvent::Wrote { .. } | VmEvent::Answered) {
             self.report_result(Some(id), check_running_vms(truth, record));
         }
+        self.report_result(Some(id), wait_result);
     }
 
     /// Checks the VMs of `host`. A grant can let a VM run without an event of that VM.

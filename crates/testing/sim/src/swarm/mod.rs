@@ -90,6 +90,7 @@ impl Plan {
             cluster.add_foreign_vm(1, session, self.load.size).await;
         }
         self.prepare_cluster(cluster).await;
+        let _archive_check = cluster.operator_runtime().spawn(cluster.clone().watch_archive());
 
         let clients = join_all(self.spawn_clients(cluster, load));
         let settle = async {

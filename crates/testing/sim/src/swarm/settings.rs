@@ -67,7 +67,10 @@ impl Plan {
             has_foreign_vm: rng.random_bool(0.2),
             drains_all_hosts: rng.random_bool(0.4),
             faults: generate_faults(seed, &cluster, FAULT_PHASE_DURATION),
-            cluster,
+            cluster: ClusterConfig {
+                segments_per_base: rng.draw_one(&[2, 16, cluster.segments_per_base]),
+                ..cluster
+            },
         }
     }
 }

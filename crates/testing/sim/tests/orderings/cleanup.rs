@@ -78,7 +78,7 @@ fn a_failed_deletion_of_the_old_snapshot_does_not_block_the_new_one() {
         let has_old_objects =
             || cluster.store().list_keys().iter().any(|key| key.contains("/1-1-1"));
         script.save_checkpoint().await;
-        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, true));
+        script.set_replica_snapshot_access_blocked(true);
         script.write_page(0).await;
         script.start_eviction().await;
         script.check_saved_contents().await;
@@ -86,7 +86,7 @@ fn a_failed_deletion_of_the_old_snapshot_does_not_block_the_new_one() {
         assert!(has_old_objects());
 
         script.record_step("the store returns");
-        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, false));
+        script.set_replica_snapshot_access_blocked(false);
         script.wait_until("the old snapshot's deletion", || !has_old_objects()).await;
     });
 }
@@ -274,5 +274,52 @@ fn a_vm_that_is_retired_again_during_its_last_report_is_reported_again() {
 
         script.clear_filter();
         script.wait_until("the end of the VM's second record", has_no_assignment).await;
+    });
+}
+
+/// One of the three replicas has the session in its share, and one leads.
+#[test]
+fn a_replaced_snapshot_is_collected_while_any_one_replica_is_down() {
+    let config = ClusterConfig { sweep_interval: Duration::from_secs(36_000), ..create_config() };
+    for replica in (1..=3).map(sandplane_sim::Node::Replica) {
+        run_script(&config, &[], async |script| {
+            let count_manifests = || {
+                let keys = script.cluster.store().list_keys();
+                keys.iter()
+                    .filter(|key| key.contains("/sessions/") && key.ends_with(".manifest"))
+                    .count()
+            };
+            script.save_checkpoint().await;
+            // The leader collects the shares of replicas that have just started.
+            script.sleep(LONG_DELAY).await;
+            script.cluster.kill_node(replica);
+            script.resume_session(None).await;
+            script.write_page(1).await;
+            script.save_checkpoint().await;
+            script.start_eviction().await;
+            script.wait_for_state(SessionState::Idle).await;
+            script.wait_until("the collection", || count_manifests() == 1).await;
+            script.cluster.start_node(replica);
+        });
+    }
+}
+
+#[test]
+fn a_store_that_refuses_deletes_is_a_problem_until_it_deletes() {
+    run_script(&create_config(), &[], async |script| {
+        let cluster = &script.cluster;
+        script.save_checkpoint().await;
+        for is_denied in [true, false] {
+            for replica in cluster.list_replicas() {
+                cluster.store().set_deletes_denied(cluster.get_machine(replica), is_denied);
+            }
+            script.resume_session(None).await;
+            script.write_page(0).await;
+            script.save_checkpoint().await;
+            script.sleep(2 * LONG_DELAY).await;
+            let problems = script.client.get_overview().await.unwrap().problems;
+            let codes = Vec::from_iter(problems.iter().map(|problem| problem.code.as_str()));
+            assert_eq!(codes, Vec::from_iter(is_denied.then_some("collection_failing")));
+        }
     });
 }

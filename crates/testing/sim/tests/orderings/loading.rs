@@ -62,13 +62,13 @@ fn a_checkpoint_is_refused_if_its_incomplete_snapshot_gets_no_verdict() {
         let mut keys = cluster.store().list_keys();
         keys.retain(|key| key.ends_with(".pack"));
         keys.iter().for_each(|key| cluster.damage_object(key, ObjectDamage::InvertedByte(2000)));
-        cluster.list_replicas().for_each(|replica| script.set_store_blocked(replica, true));
+        script.set_replica_snapshot_access_blocked(true);
         script.sleep(Duration::from_secs(10)).await;
 
         let result = script.session.checkpoint(script.get_session().await.epoch).await;
         assert_eq!(result.unwrap_err().code(), Some(ErrorCode::InvalidState));
         cluster.repair_objects();
-        cluster.list_replicas().for_each(|replica| script.set_store_blocked(replica, false));
+        script.set_replica_snapshot_access_blocked(false);
         script.check_contents(8).await;
     });
 }

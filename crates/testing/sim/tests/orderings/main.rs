@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod activity;
+mod archive_waits;
 mod cleanup;
 mod damage;
 mod drains;

@@ -18,7 +18,7 @@ fn a_resume_that_names_an_unknown_host_does_not_hasten_a_drain() {
     run_script(&create_config(), &["SetDraining"], async |script| {
         let (cluster, client) = (&script.cluster, &script.client);
         let host = client.get_host(&cluster.get_host_id(1)).await.unwrap();
-        cluster.store().set_available(false);
+        script.set_store_blocked(crate::script::FIRST_HOST, true);
         client.drain_host(&host.id, host.generation).await.unwrap();
         let get_count = || {
             cluster.read_committed_state(|it| it.get_session(&script.id).unwrap().eviction_count())
@@ -31,7 +31,7 @@ fn a_resume_that_names_an_unknown_host_does_not_hasten_a_drain() {
         assert_eq!(get_count(), drain_count);
         let error = resume.unwrap().unwrap_err();
         assert_eq!((error.code(), error.outcome), (Some(ErrorCode::NotFound), Outcome::NotApplied));
-        cluster.store().set_available(true);
+        script.set_store_blocked(crate::script::FIRST_HOST, false);
         script.check_saved_contents().await;
     });
 }

@@ -190,6 +190,12 @@ impl Script {
         self.cluster.store().set_blocked(self.cluster.get_machine(node), is_blocked);
     }
 
+    /// Starts or ends an outage of the store for all replicas, except for the archived log.
+    pub(crate) fn set_replica_snapshot_access_blocked(&self, is_blocked: bool) {
+        self.cluster.store().set_unblocked_prefix("archive/");
+        self.cluster.list_replicas().for_each(|node| self.set_store_blocked(node, is_blocked));
+    }
+
     /// Applies the action that `select_action` returns for a host's event to the report that
     /// carries it. Returns a future that completes once a report was selected.
     pub(crate) fn filter_reports(

@@ -30,24 +30,27 @@ fn repeated_acceptance_needs_the_flag_and_ignores_no_later_move() {
         };
 
         // These hosts keep the id of the lost store.
+        let lost_timeline = cluster.get_timeline();
         let hosts = [Node::Host(1), Node::Host(2)];
         hosts.into_iter().for_each(|host| cluster.kill_node(host));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
         cluster.restore_backup(backup.clone());
         record_confirmation().await;
 
-        cluster.restart_with_store_acceptance(Node::Replica(1), None);
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), None);
         cluster.restore_backup(backup.clone());
         hosts.into_iter().for_each(|host| cluster.start_node(host));
         record_confirmation().await;
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
         record_confirmation().await;
 
+        cluster.seal_timeline().await;
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
         copy_store(cluster);
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
         cluster.list_servers().for_each(|node| cluster.start_node(node));
+        cluster.open_timeline().await;
         wait_until_settled().await;
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
         cluster.restore_backup(backup);

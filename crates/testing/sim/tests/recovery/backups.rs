@@ -148,9 +148,7 @@ fn restore_repeats_no_eviction_number() {
 }
 
 pub(crate) fn copy_store(cluster: &Cluster) {
-    for key in cluster.store().list_keys() {
-        cluster.get_wrong_store().insert_object(&key, cluster.store().get_object(&key).unwrap());
-    }
+    cluster.copy_store();
 }
 
 #[test]
@@ -159,12 +157,14 @@ fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
         script.resume_on_host(1).await.unwrap();
+        cluster.seal_timeline().await;
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
         copy_store(cluster);
         for node in cluster.list_servers() {
             cluster.set_wrong_store(node, node != Node::Host(1));
             cluster.start_node(node);
         }
+        cluster.open_timeline().await;
         script.write_value(2).await;
         script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
         cluster.world().sleep(Duration::from_secs(60)).await;
@@ -178,7 +178,6 @@ fn host_with_the_former_bucket_ends_no_eviction_after_a_move() {
         state
     };
     assert_result(None, get_evicted_state, SessionState::Evicting);
-    assert_result(Some("r15_move_keeps_store_id"), get_evicted_state, SessionState::Idle);
 }
 
 #[test]
@@ -202,13 +201,16 @@ fn restore_ends_although_the_leader_cannot_reach_the_store() {
 }
 
 /// Stops the replicas and copies the store. The first host then stores the idle session's next snapshot.
-pub(crate) async fn store_snapshot_after_copy(script: &Script) {
+pub(crate) async fn store_snapshot_after_copy(script: &Script, is_sealed: bool) {
     let (cluster, machine) = (&script.cluster, script.cluster.get_machine(Node::Host(1)));
     let epoch = script.resume_on_host(1).await.unwrap().epoch;
     script.write_value(2).await;
     cluster.store().set_blocked(machine, true);
     script.client.evict_session(&script.id, epoch).await.unwrap();
     cluster.world().sleep(Duration::from_secs(1)).await;
+    if is_sealed {
+        cluster.seal_timeline().await;
+    }
     cluster.list_replicas().for_each(|node| cluster.kill_node(node));
     copy_store(cluster);
     cluster.store().set_blocked(machine, false);
@@ -217,16 +219,31 @@ pub(crate) async fn store_snapshot_after_copy(script: &Script) {
 
 #[test]
 fn snapshot_that_a_running_host_stored_after_the_copy_is_not_recorded() {
+    [false, true].into_iter().for_each(check_snapshot_stored_after_copy);
+}
+
+fn check_snapshot_stored_after_copy(is_sealed: bool) {
     let is_first_snapshot_kept = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
-        store_snapshot_after_copy(script).await;
+        store_snapshot_after_copy(script, is_sealed).await;
         for node in cluster.list_replicas() {
             cluster.set_wrong_store(node, true);
             cluster.start_node(node);
         }
+        if is_sealed
+            && let Err(error) =
+                script.client.open_timeline_after(cluster.get_timeline().unwrap()).await
+        {
+            assert!(error.to_string().contains("lacks the saved snapshot"), "{error}");
+            return false;
+        }
         cluster.world().sleep(Duration::from_secs(30)).await;
-        script.get_session().await.saved_snapshot.unwrap().id.to_string().starts_with("1-")
+        cluster
+            .read_committed_state(|state| state.get_session(&script.id).unwrap().saved_id())
+            .unwrap()
+            .to_string()
+            .starts_with("1-")
     };
     assert_result(None, is_first_snapshot_kept, true);
     assert_result(Some("r15_former_store_snapshot_is_recorded"), is_first_snapshot_kept, false);

@@ -20,12 +20,14 @@ const SETTLE_TIME: Duration = Duration::from_secs(200);
 /// Stops all nodes, copies all objects, and starts the nodes with the new store.
 async fn move_bucket(script: &Script) {
     let cluster = &script.cluster;
+    cluster.seal_timeline().await;
     cluster.list_servers().for_each(|node| cluster.kill_node(node));
     copy_store(cluster);
     for node in cluster.list_servers() {
         cluster.set_wrong_store(node, true);
         cluster.start_node(node);
     }
+    cluster.open_timeline().await;
     get_settled_store_id(script).await;
 }
 
@@ -240,12 +242,14 @@ async fn restore_after_partial_move(script: &Script, stopped_host: Option<Node>)
     let cluster = &script.cluster;
     script.create_idle_session(1).await;
     let backup = script.client.export_backup().await.unwrap();
+    cluster.seal_timeline().await;
     cluster.list_servers().for_each(|node| cluster.kill_node(node));
     copy_store(cluster);
     for node in cluster.list_servers() {
         cluster.set_wrong_store(node, !matches!(node, Node::Host(2 | 3)));
         cluster.start_node(node);
     }
+    cluster.open_timeline().await;
     get_settled_store_id(script).await;
     script.write_value(2).await;
     script.evict_session().await;
@@ -276,63 +280,20 @@ fn hosts_that_a_move_has_overlooked_do_not_confirm_the_former_bucket() {
     }
 }
 
-#[test]
-fn move_record_refuses_the_former_bucket_although_no_running_host_knows_of_the_move() {
-    for (is_new_store_lost, expected) in [(false, 2), (true, 1)] {
-        let read_recovered_value = async |script: &Script| {
-            let cluster = &script.cluster;
-            script.create_idle_session(1).await;
-            let backup = script.client.export_backup().await.unwrap();
-            cluster.list_servers().for_each(|node| cluster.kill_node(node));
-            copy_store(cluster);
-            let list_moved_nodes = || cluster.list_replicas().chain([Node::Host(1)]);
-            for node in list_moved_nodes() {
-                cluster.set_wrong_store(node, true);
-                cluster.start_node(node);
-            }
-            let marker_directory = format!("/stores/{}/", get_settled_store_id(script).await);
-            script.write_value(2).await;
-            script.evict_session().await;
-            list_moved_nodes().for_each(|node| cluster.kill_node(node));
-            set_replica_stores(script, false);
-            cluster.restore_backup(backup.clone());
-            cluster.start_node(Node::Host(2));
-            get_settled_store_id(script).await;
-            cluster.read_committed_state(ClusterState::get_unconfirmed_store_id)?;
-            if is_new_store_lost {
-                let keys = cluster.get_wrong_store().list_keys();
-                let key = keys.iter().find(|it| it.contains(&marker_directory)).unwrap();
-                cluster.store().insert_object(key, "accepted".into());
-            } else {
-                cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-                cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
-                cluster.restore_backup(backup);
-            }
-            get_settled_store_id(script).await;
-            script.accept_rollback().await.unwrap();
-            Some(script.read_value().await)
-        };
-        let config =
-            ClusterConfig { host_count: 2, records_moves: true, ..ClusterConfig::default() };
-        let results = run_script_with_config(None, config.clone(), read_recovered_value);
-        assert!(results.iter().all(|&it| it == Some(expected)), "{results:?}");
-        let config = ClusterConfig { records_moves: false, ..config };
-        let results = run_script_with_config(None, config, read_recovered_value);
-        assert!(results.iter().all(Option::is_none), "without a move record: {results:?}");
-    }
+/// Returns the latest timeline that an attempt of the first move has marked in the new store.
+fn find_moved_timeline(cluster: &Cluster) -> Option<StoreId> {
+    let keys = cluster.get_wrong_store().list_keys();
+    let key = keys.iter().rfind(|key| key.contains("/stores/1-"))?;
+    key.rsplit('/').nth(1)?.parse().ok()
 }
 
 #[test]
-fn written_marker_gives_up_the_bucket_that_the_hosts_know() {
+fn abandonment_gives_up_the_bucket_that_the_hosts_know() {
     let is_marker_required = async |script: &Script| {
         let cluster = &script.cluster;
         restore_after_partial_move(script, None).await;
         let is_waiting = cluster.read_committed_state(ClusterState::recovery_phase).is_some();
-        for key in
-            cluster.get_wrong_store().list_keys().iter().filter(|it| it.contains("/stores/1-"))
-        {
-            cluster.store().insert_object(key, "accepted".into());
-        }
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), find_moved_timeline(cluster));
         script.wait_for_state(|state| state.recovery_phase().is_none()).await;
         is_waiting
     };
@@ -350,7 +311,7 @@ fn restore_into_an_accepted_empty_store_needs_no_marker_that_the_hosts_know() {
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restore_backup(backup);
         get_settled_store_id(script).await;
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         get_settled_store_id(script).await;
         cluster.read_committed_state(|it| (it.recovery_phase(), it.get_unconfirmed_store_id()))
     };
@@ -377,10 +338,11 @@ fn restore_of_a_backup_without_a_store_id_ends_in_an_accepted_empty_store() {
         let backup = client.export_backup().await.unwrap();
         set_blocked(false);
         assert!(has_store_id().await);
+        let lost_timeline = cluster.get_timeline();
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restore_backup(backup);
         assert!(!has_store_id().await);
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
         assert!(has_store_id().await);
         result = Some(
             cluster.read_committed_state(|it| (it.recovery_phase(), it.get_unconfirmed_store_id())),
@@ -420,7 +382,7 @@ fn acceptance_that_the_binding_did_not_need_skips_no_check() {
             store.remove_object(key);
             store.insert_object(&key.replace("/stores/0-", "/stores/9-"), "marker".into());
         }
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), "none".parse().ok());
         cluster.restore_backup(backup);
     }));
 }
@@ -431,10 +393,11 @@ fn accepted_store_is_confirmed_after_the_removal_of_the_flag() {
         let (store, hosts) = (cluster.store(), [1, 2, 3].map(Node::Host));
         hosts.into_iter().for_each(|host| cluster.kill_node(host));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+        let lost_timeline = cluster.get_timeline();
         cluster.restore_backup(backup);
-        for label in [Some("true"), None] {
+        for timeline in [lost_timeline, None] {
             cluster.world().sleep(SETTLE_TIME).await;
-            cluster.restart_with_store_acceptance(Node::Replica(1), label);
+            cluster.restart_with_abandoned_timeline(Node::Replica(1), timeline);
         }
         cluster.world().sleep(SETTLE_TIME).await;
         hosts.into_iter().for_each(|host| cluster.start_node(host));
@@ -450,7 +413,7 @@ fn store_id_that_an_accepted_restore_has_discarded_blocks_no_later_restore() {
         move_bucket(script).await;
         cluster.kill_node(Node::Host(2));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         cluster.restore_backup(backup);
         get_settled_store_id(script).await;
         cluster.restore_backup(script.client.export_backup().await.unwrap());
@@ -468,7 +431,7 @@ fn move_after_an_accepted_restore_refuses_the_former_bucket() {
         get_settled_store_id(script).await;
         let backup = script.client.export_backup().await.unwrap();
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         cluster.restore_backup(backup);
         get_settled_store_id(script).await;
         let backup = script.client.export_backup().await.unwrap();
@@ -583,7 +546,7 @@ fn host_that_was_off_since_before_an_accepted_store_confirms_a_restore() {
         let first_id = get_settled_store_id(script).await;
         cluster.kill_node(host);
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restart_with_store_acceptance(Node::Replica(1), Some("true"));
+        cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         assert_ne!(get_settled_store_id(script).await, first_id);
         cluster.restore_backup(script.client.export_backup().await.unwrap());
         cluster.kill_node(Node::Host(2));
@@ -791,7 +754,10 @@ fn missed_challenge_ends_with_a_move_to_the_hosts_store() {
         cluster.world().sleep(Duration::from_secs(10)).await;
         script.client.verify_host(&id).await.unwrap();
         let first_health = get_settled_health().await;
+        cluster.seal_timeline().await;
+        copy_store(cluster);
         set_replica_stores(script, true);
+        cluster.open_timeline().await;
         [first_health, get_settled_health().await]
     };
     assert_result(None, list_healths, [HostHealth::StoreUnreachable, HostHealth::Healthy]);
@@ -845,12 +811,14 @@ fn replica_without_a_stream_confirms_a_missed_challenge() {
 async fn move_to_unrecorded_host_address(script: &Script) {
     let cluster = &script.cluster;
     script.create_idle_session(1).await;
+    cluster.seal_timeline().await;
     cluster.list_servers().for_each(|node| cluster.kill_node(node));
     copy_store(cluster);
     for node in cluster.list_servers() {
         cluster.set_wrong_store(node, node != Node::Replica(1));
         cluster.start_node(node);
     }
+    cluster.open_timeline().await;
     get_settled_store_id(script).await;
     assert!(cluster.read_committed_state(|state| state.get_store_address(1).is_none()));
 }
@@ -907,12 +875,13 @@ fn kept_snapshot_that_only_the_former_bucket_has_is_not_recorded() {
         let (cluster, host) = (&script.cluster, Node::Host(1));
         script.create_idle_session(1).await;
         let first_id = script.get_session().await.saved_snapshot.unwrap().id;
-        crate::backups::store_snapshot_after_copy(script).await;
+        store_snapshot_after_copy(script, true).await;
         cluster.cut_power(host);
         for node in cluster.list_servers() {
             cluster.set_wrong_store(node, true);
         }
         cluster.list_replicas().chain([host]).for_each(|node| cluster.start_node(node));
+        cluster.open_timeline().await;
         script
             .wait_for_state(|it| it.get_session(&script.id).unwrap().state() == SessionState::Idle)
             .await;
@@ -929,7 +898,85 @@ fn move_replaces_the_id_although_each_replica_has_its_own_address() {
         get_settled_store_id(script).await.generation.0
     };
     assert_result(None, count_replacements, 1);
-    assert_result(Some("r15_move_keeps_store_id"), count_replacements, 0);
+}
+
+#[test]
+fn move_without_a_seal_ends_no_eviction_until_the_timeline_is_abandoned() {
+    for is_host_moved in [false, true] {
+        let get_evicted_state = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            script.resume_on_host(1).await.unwrap();
+            script.write_value(2).await;
+            cluster.list_servers().for_each(|node| cluster.kill_node(node));
+            cluster.copy_store();
+            for node in cluster.list_servers() {
+                cluster.set_wrong_store(node, is_host_moved || node != Node::Host(1));
+                cluster.start_node(node);
+            }
+            script.client.evict_session(&script.id, script.get_session().await.epoch).await.ok();
+            let timeline = get_settled_store_id(script).await;
+            let state = script.get_session().await.state;
+            if state == SessionState::Evicting {
+                let error = script.client.seal_timeline(timeline).await.unwrap_err();
+                assert!(error.to_string().contains("is not sealed"), "{error}");
+                cluster.set_wrong_store(Node::Host(1), true);
+                script.client.abandon_timeline(timeline).await.unwrap();
+                script.wait_for_session_state(SessionState::Idle).await;
+                script.resume_on_host(2).await.unwrap();
+                assert_eq!(script.read_value().await, 2);
+            }
+            state
+        };
+        assert_result(None, get_evicted_state, SessionState::Evicting);
+        assert_result(Some("r15_move_keeps_store_id"), get_evicted_state, SessionState::Idle);
+    }
+}
+
+#[test]
+fn only_a_complete_copy_of_the_sealed_bucket_is_opened() {
+    let list_refusals = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.copy_store();
+        script.write_value(2).await;
+        script.evict_session().await;
+        let timeline = get_settled_store_id(script).await;
+        cluster.seal_timeline().await;
+        cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
+        let is_refused = async |cause| {
+            let result = script.client.open_timeline_after(timeline).await;
+            result.is_err_and(|error| error.to_string().contains(cause))
+        };
+        let without_seal = is_refused("lacks the seal").await;
+        cluster.copy_store();
+        cluster.get_wrong_store().remove_object(&script.find_key(|key| key.ends_with(".manifest")));
+        let without_manifest = is_refused("lacks the saved snapshot of session s").await;
+        cluster.copy_store();
+        script.client.open_timeline_after(timeline).await.unwrap();
+        assert_eq!(script.read_value().await, 2);
+        [without_seal, without_manifest]
+    };
+    assert_result(None, list_refusals, [true; 2]);
+}
+
+#[test]
+fn sealed_cluster_serves_guests_and_saves_once_its_own_bucket_is_opened() {
+    let read_resumed_value = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.seal_timeline().await;
+        let epoch = script.resume_on_host(1).await.unwrap().epoch;
+        script.write_value(2).await;
+        script.client.evict_session(&script.id, epoch).await.ok();
+        get_settled_store_id(script).await;
+        assert_eq!(script.get_session().await.state, SessionState::Evicting);
+        cluster.open_timeline().await;
+        script.wait_for_session_state(SessionState::Idle).await;
+        script.resume_on_host(2).await.unwrap();
+        script.read_value().await
+    };
+    assert_result(None, read_resumed_value, 2);
 }
 
 #[test]
@@ -938,7 +985,7 @@ fn one_replica_cannot_bind_the_former_bucket_again() {
         move_bucket(script).await;
         let id = get_settled_store_id(script).await;
         script.cluster.set_wrong_store(Node::Replica(3), false);
-        script.cluster.restart_with_store_acceptance(Node::Replica(3), Some("true"));
+        script.cluster.restart_with_abandoned_timeline(Node::Replica(3), Some(id));
         get_settled_store_id(script).await == id
     };
     assert_result(None, is_id_kept, true);
@@ -948,22 +995,20 @@ fn one_replica_cannot_bind_the_former_bucket_again() {
 fn acceptance_binds_one_empty_store_also_across_restarts() {
     let list_generations = async |script: &Script| {
         let (cluster, mut generations) = (&script.cluster, Vec::new());
-        for labels in [&[Some("true")][..], &[], &[Some("true")], &[Some("2")], &[None, Some("2")]]
-        {
-            cluster
-                .store()
-                .list_keys()
-                .iter()
-                .for_each(|key| drop(cluster.store().remove_object(key)));
-            for &label in labels {
-                cluster.restart_with_store_acceptance(Node::Replica(1), label);
-                get_settled_store_id(script).await;
+        let mut flag = None;
+        // Each round loses the store, and then restarts a replica with a new flag, not at all, or with the same.
+        for is_flag_new in [Some(true), None, Some(false), Some(true)] {
+            let store = cluster.store();
+            store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
+            if let Some(is_flag_new) = is_flag_new {
+                flag = if is_flag_new { cluster.get_timeline() } else { flag };
+                cluster.restart_with_abandoned_timeline(Node::Replica(1), flag);
             }
             generations.push(get_settled_store_id(script).await.generation.0);
         }
         generations
     };
-    assert_result(None, list_generations, vec![1, 1, 1, 2, 3]);
+    assert_result(None, list_generations, vec![1, 1, 1, 2]);
 }
 
 #[test]
@@ -971,12 +1016,12 @@ fn snapshot_that_an_accepted_empty_store_lacks_is_uploaded_again() {
     let read_resumed_value = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
-        store_snapshot_after_copy(script).await;
+        store_snapshot_after_copy(script, false).await;
         cluster.store().list_keys().iter().for_each(|key| drop(cluster.store().remove_object(key)));
         let (network, host) = (cluster.world().network(), cluster.get_machine(Node::Host(1)));
         for replica in cluster.list_replicas() {
             network.partition(host, cluster.get_machine(replica));
-            cluster.restart_with_store_acceptance(replica, Some("true"));
+            cluster.restart_with_abandoned_timeline(replica, cluster.get_timeline());
         }
         script.wait_for_state(|state| state.store_id().is_some_and(|id| id.generation.0 > 0)).await;
         network.heal();

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod acceptances;
+mod archive;
 mod backups;
 mod bucket_moves;
 mod integrity;

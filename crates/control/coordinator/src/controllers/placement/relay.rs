@@ -4,19 +4,21 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{Host, HostHealth, HostId, LeaseState};
 use sandplane_protocol::rpc::Rpc;
-use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
 /// What one stream shows of its host.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Numbered)]
 pub(crate) struct StreamState {
     /// `Unresponsive` once the stream has ended.
+    #[tag(1)]
     pub(super) health: HostHealth,
     /// Whether the host has acknowledged all of its assignments.
+    #[tag(2)]
     pub(super) is_caught_up: bool,
 }
 
@@ -25,11 +27,11 @@ pub(crate) struct StreamState {
 pub(crate) struct RelayedStreams(Mutex<BTreeMap<HostId, StreamState>>);
 
 /// Asks for the state of the replica's own stream from each of some hosts.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct GetStreamStates(Vec<HostId>);
 
 impl Rpc for GetStreamStates {
-    const PATH: &'static str = "/node/v4/stream-states";
+    const PATH: &'static str = "/node/v5/stream-states";
     type Reply = Vec<(HostId, StreamState)>;
 }
 

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use axum::extract::State;
 use futures::future::select_ok;
 use parking_lot::Mutex;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{ClusterState, HostId, Incarnation, StoreId};
 use sandplane_protocol::host_stream::ConfirmedStore;
 use sandplane_protocol::node::{ConfirmChallengeMiss, FindStoreChallenge, HostIdentity};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use super::store_witnesses::is_address_recorded;
 use super::{STORE_TIMEOUT, wait_for_engine};
@@ -33,11 +33,11 @@ pub(crate) struct HostChallenge {
 }
 
 /// Asks a replica whether an agent finds a challenge in the store of this id.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct ChallengeHost(HostIdentity, StoreId);
 
 impl Rpc for ChallengeHost {
-    const PATH: &'static str = "/node/v4/host-challenge";
+    const PATH: &'static str = "/node/v5/host-challenge";
     type Reply = bool;
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
     ClusterState, Command, Host, HostId, LeaseState, RecoveryCommand, Refusal, SessionId,
     SessionState, SnapshotId, VmEvent, VmReport,
@@ -21,7 +22,6 @@ use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{ListedSession, SnapshotEngine, StartHint};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use serde::{Deserialize, Serialize};
 
 use super::store_binding::wait_for_store_id;
 use super::store_witnesses::check_replica_store;
@@ -35,13 +35,16 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_LISTINGS: usize = 64;
 
 /// What this replica or a peer has checked, in ascending order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Numbered)]
 pub(crate) enum CheckStage {
     /// A host that holds a live lease may have applied a lost command.
     #[default]
+    #[tag(1)]
     AwaitingHosts,
     /// The store may have objects or a hint of a VM that the log lacks.
+    #[tag(2)]
     SearchingStore,
+    #[tag(3)]
     Finished,
 }
 
@@ -122,11 +125,11 @@ impl LogCheck {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct GetCheckStage;
 
 impl Rpc for GetCheckStage {
-    const PATH: &'static str = "/node/v4/log-check";
+    const PATH: &'static str = "/node/v5/log-check";
     /// The stage, and whether the restores are checked.
     type Reply = (CheckStage, bool);
 }

@@ -3,13 +3,13 @@
 mod gate;
 pub(crate) mod host_stores;
 pub(crate) mod log_check;
-pub(crate) mod move_records;
 pub(crate) mod record_hints;
 pub(crate) mod restart;
 pub(crate) mod store_binding;
 pub(crate) mod store_move;
 pub(crate) mod store_records;
 pub(crate) mod store_witnesses;
+pub(crate) mod timelines;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -96,7 +96,7 @@ pub(crate) enum RecoveryError {
     #[error(
         "the replicas' object store records that the cluster has moved to store {id}, whose marker it \
          lacks; give each node the endpoint and bucket from after that move, or, if the cluster has \
-         given up that move and returned to this bucket, delete its object moves/{id}"
+         given up that move and returned to this bucket, pass --abandon-timeline {id}"
     )]
     StoreMoved { id: StoreId },
     #[error("the object store has not answered within {STORE_TIMEOUT:?}")]

@@ -3,13 +3,14 @@
 //! Only another bucket records the floor of a restore into it. The incarnations of that restore look like
 //! lost commands, and the remedy for those is another recovery, with a higher floor.
 
-use sandplane_lifecycle::{BindingBasis, ClusterState, StoreCommand};
+use sandplane_lifecycle::{BindingBasis, ClusterState};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
 
 use super::store_binding::generate_store_id;
 use super::store_witnesses::find_replica_witnesses;
+use super::timelines::commit_timeline;
 use super::{RecoveryError, STORE_TIMEOUT, check_marker, wait_for_engine};
 use crate::node::Node;
 
@@ -62,9 +63,8 @@ pub(crate) async fn restart_outdated_recovery(
     state.store_id().inspect(|&id| engine.set_store_id(id));
     check_marker(engine).await?;
     let addresses = find_replica_witnesses(node, engine).await?;
-    let id = generate_store_id(node, &state);
-    engine.write_cluster_marker(id).await?;
-    node.propose(StoreCommand::BindStore(id, addresses, BindingBasis::Marker)).await??;
+    commit_timeline(node, &state, generate_store_id(node, &state), addresses, BindingBasis::Marker)
+        .await?;
     tracing::info!(
         "repeating the recovery with a higher counter floor; no further restore is needed"
     );

@@ -4,27 +4,28 @@
 //! another store nor declare its objects missing. So a wrong bucket or an unmounted volume delays
 //! evictions and resumes, but kills no session.
 //!
-//! A copy of a bucket has its markers too. So the id is replaced whenever a second store may have
-//! become involved: when a replica's address has changed, and in every restore of a backup. The new
-//! marker is written only to a store that a majority of the replicas have just proved to use.
+//! A copy of a bucket has its markers too. So a replica's new address counts only once a replica with a
+//! recorded one has proved to use the same store. Any other change is a move; see [`super::timelines`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use sandplane_archive::{Archive, ArchiveEnd, ArchiveError};
 use sandplane_lifecycle::{
-    BindingBasis, ClusterState, Command, SnapshotOrigin, StoreCommand, StoreId,
+    BindingBasis, ClusterState, SnapshotOrigin, StoreCommand, StoreId, TimelineId,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::move_records::record_committed_move;
-use super::store_move::{is_address_changed, may_majority_have_moved};
-use super::store_witnesses::{find_replica_witnesses, is_address_recorded};
+use super::store_move::may_majority_have_moved;
+use super::store_witnesses::{
+    find_bound_witnesses, find_replica_witnesses, is_address_recorded, is_store_trusted,
+};
+use super::timelines::{MoveError, abandon_timeline, commit_timeline};
 use crate::node::Node;
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -41,33 +42,35 @@ const MAX_CONCURRENT_LISTINGS: usize = 16;
 pub(crate) enum BindingError {
     #[error(
         "it lacks this cluster's {0}; check the endpoint and bucket, or if they are right and that \
-         is lost or deleted for good, restart one coordinator with --accept-empty-store"
+         is lost or deleted for good, give it up with --abandon-timeline {id}", id = format_timeline(*.1)
     )]
-    Missing(&'static str),
-    #[error(
-        "it lacks this cluster's {missing}, and this replica has used --accept-empty-store before; \
-         check the endpoint and bucket, or if they are right and that is lost or deleted for good, \
-         restart it with --accept-empty-store=N, where N is a positive integer that it has not used \
-         last (used: {label})"
-    )]
-    AcceptanceUsed { missing: &'static str, label: String },
+    Missing(&'static str, Option<TimelineId>),
     #[error(
         "it has an earlier marker of this cluster, but not the current one; check the endpoint and \
-         bucket, and if they are right, copy the current bucket's objects to it, or restore again \
-         a backup that was restored with another bucket; --accept-empty-store gives up what it lacks"
+         bucket, or return to it and give up what it lacks with --abandon-timeline {0}"
     )]
-    FormerStore,
+    FormerStore(TimelineId),
+    #[error("its timeline is sealed for a move; finish that with `fleet store open`")]
+    Sealed,
+    #[error(transparent)]
+    Move(#[from] MoveError),
     #[error(
         "{witness_count} of {replica_count} replicas have reached it, and binding the cluster to it \
          needs a majority; check the endpoint and bucket of each replica"
     )]
     NoMajority { witness_count: usize, replica_count: usize },
     #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
     Read(#[from] StoreError),
     #[error(transparent)]
     Stalled(#[from] StallError),
     #[error(transparent)]
     State(#[from] ApiError),
+}
+
+fn format_timeline(timeline: Option<TimelineId>) -> String {
+    timeline.map_or_else(|| "none".to_owned(), |timeline| timeline.to_string())
 }
 
 /// Returns the committed id of the cluster's store, once there is one.
@@ -91,9 +94,9 @@ pub(crate) async fn follow_store_id(node: &Node, engines: &[&SnapshotEngine]) {
 
 /// Checks this replica's store periodically, and binds the cluster to it when that is allowed.
 pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEngine) {
-    let (mut has_failed, mut has_had_marker) = (false, false);
+    let mut has_failed = false;
     loop {
-        let mut check = Box::pin(ensure_store_binding(node, engine, &mut has_had_marker));
+        let mut check = Box::pin(ensure_store_binding(node, engine));
         let result = match node.runtime.timeout(SLOW_CHECK_DURATION, &mut check).await {
             Ok(result) => result,
             Err(_) => {
@@ -116,144 +119,146 @@ pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEn
             }
         };
         let is_store_fault = result.as_ref().is_err_and(|error| {
-            !matches!(error, BindingError::State(_) | BindingError::NoMajority { .. })
+            !matches!(
+                error,
+                BindingError::State(_) | BindingError::NoMajority { .. } | BindingError::Sealed
+            )
         });
         node.recovery.is_store_failing.store(has_failed && is_store_fault, Ordering::Relaxed);
         has_failed = result.is_err();
-        node.runtime.sleep(delay).await;
+        // A new timeline has the addresses of only a majority.
+        let (timeline, deadline) = (node.read(ClusterState::store_id), node.runtime.now() + delay);
+        while node.runtime.now() < deadline && node.read(ClusterState::store_id) == timeline {
+            node.runtime.sleep(BOUND_POLL_INTERVAL).await;
+        }
     }
 }
 
-/// `has_had_marker` says whether this process has seen its store with the committed marker.
-async fn ensure_store_binding(
-    node: &Arc<Node>,
-    engine: &SnapshotEngine,
-    has_had_marker: &mut bool,
-) -> Result<(), BindingError> {
-    let (config, replica_id) = (&node.config, node.config.replica.id);
-    let is_bound =
-        |state: &ClusterState| is_address_recorded(node, state) && !state.is_store_id_from_backup();
-    let is_acceptance_recorded = |state: &ClusterState| {
-        state.get_used_store_acceptance(replica_id) == config.accept_empty_store.as_deref()
+async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<(), BindingError> {
+    let is_bound = |state: &ClusterState| {
+        is_address_recorded(node, state)
+            && !state.is_store_id_from_backup()
+            && get_pending_abandonment(node, state).is_none()
     };
     let has_marker = async |id: Option<StoreId>| {
         id.inspect(|&id| engine.set_store_id(id));
         engine.has_cluster_marker().await
     };
+    let end_move_check = || node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
     // A replica that has not caught up can show an earlier binding.
-    if node.replica.has_caught_up() && node.read(|it| is_bound(it) && is_acceptance_recorded(it)) {
-        node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
+    if node.replica.has_caught_up() && node.read(is_bound) {
+        end_move_check();
         if has_marker(node.read(ClusterState::store_id)).await? {
             return Ok(());
         }
     }
-    let state = node.read_linearizable(Clone::clone).await?;
-    let end_move_check = || node.recovery.is_store_move_checked.store(true, Ordering::Relaxed);
-    let record_acceptance = async || {
-        let command = Command::Store(StoreCommand::RecordStoreAcceptance(
-            replica_id,
-            config.accept_empty_store.clone(),
-        ));
-        node.propose(command).await.map(drop)
-    };
-    if config.accept_empty_store.is_none() && !is_acceptance_recorded(&state) {
-        record_acceptance().await?;
-    }
+    let mut state = node.read_linearizable(Clone::clone).await?;
     if !may_majority_have_moved(node, &state).await {
         end_move_check();
     }
-    let has_marker = has_marker(state.store_id()).await?;
-    *has_had_marker |= has_marker;
+    if let Some(timeline) = get_pending_abandonment(node, &state) {
+        if is_store_trusted(&state) {
+            return abandon_timeline(node, &state, timeline).await;
+        }
+        node.propose(StoreCommand::AbandonTimeline(timeline)).await?.ok();
+        state = node.read(Clone::clone);
+    }
     let mut basis = BindingBasis::Marker;
-    if !has_marker {
+    if !has_marker(state.store_id()).await? {
         end_move_check();
         if let Some(id) = state.store_id().filter(|_| is_bug_planted("r15_replica_marks_its_store"))
         {
             return Ok(engine.write_cluster_marker(id).await?);
         }
-        let is_used = *has_had_marker || is_acceptance_recorded(&state);
-        basis =
-            match (check_store_contents(&state, engine).await, config.accept_empty_store.clone()) {
-                (Err(BindingError::Missing(_) | BindingError::FormerStore), Some(_))
-                    if !is_used =>
-                {
-                    BindingBasis::Acceptance
-                }
-                (Err(BindingError::Missing(missing)), Some(label)) => {
-                    return Err(BindingError::AcceptanceUsed { missing, label });
-                }
-                (result, _) => result.map(|()| BindingBasis::Contents)?,
-            };
+        let is_abandoned = match state.get_source_store_id() {
+            Some(timeline) => state.is_timeline_abandoned(timeline),
+            None => node.config.abandoned_timeline.is_some(),
+        };
+        basis = match check_store_contents(&state, engine).await {
+            Err(BindingError::Missing(..) | BindingError::FormerStore(_)) if is_abandoned => {
+                BindingBasis::Acceptance
+            }
+            result => result.map(|()| BindingBasis::Contents)?,
+        };
     }
-    if !has_marker || !is_bound(&state) {
-        bind_store(node, engine, &state, basis).await?;
-        *has_had_marker = true;
+    // Hosts that know the abandoned timeline refuse an earlier one.
+    let is_outdated = state.store_id().is_some_and(|current| state.is_timeline_abandoned(current));
+    if basis == BindingBasis::Marker && !state.is_store_id_from_backup() && !is_outdated {
+        match record_address(node, engine, &state).await {
+            // An import starts again in each store that it is given.
+            Err(BindingError::Move(_)) if state.recovery_phase().is_some() => {}
+            result => return result,
+        }
     }
-    end_move_check();
-    if config.accept_empty_store.is_some() && !is_acceptance_recorded(&state) {
-        record_acceptance().await?;
-    }
-    Ok(())
+    // One replica with a wrong setting must not choose the store.
+    let addresses = find_replica_witnesses(node, engine).await?;
+    let end = get_archived_log(node).await.find_end().await?;
+    let known_timelines =
+        [state.store_id(), state.get_abandoned_timeline(), end.map(|end| end.position.timeline)];
+    let timeline = generate_timeline(node, known_timelines.into_iter().flatten().max());
+    record_coverage("store_bound");
+    commit_timeline(node, &state, timeline, addresses, basis).await
 }
 
-/// Commits that this replica's store is the cluster's. It keeps the id of `state` only if the store
-/// has the marker of that, and no other store can have it.
-async fn bind_store(
-    node: &Arc<Node>,
+/// Returns this replica's `abandoned_timeline`, unless it has taken effect.
+fn get_pending_abandonment(node: &Node, state: &ClusterState) -> Option<TimelineId> {
+    node.config.abandoned_timeline.filter(|&abandoned| {
+        state.store_id().is_some_and(|current| current <= abandoned)
+            || (!is_store_trusted(state) && !state.is_timeline_abandoned(abandoned))
+    })
+}
+
+/// Commits that this replica's store, which has the marker of `state`, is the cluster's and no copy.
+async fn record_address(
+    node: &Node,
     engine: &SnapshotEngine,
     state: &ClusterState,
-    basis: BindingBasis,
 ) -> Result<(), BindingError> {
-    // One replica with a wrong setting must not move the cluster, even with `accept_empty_store`.
-    let addresses = find_replica_witnesses(node, engine).await?;
-    let is_move = addresses.iter().any(|(&id, address)| is_address_changed(state, id, address))
-        && !is_bug_planted("r15_move_keeps_store_id");
-    let is_unique = basis == BindingBasis::Marker && !is_move && !state.is_store_id_from_backup();
-    let id = match state.store_id().filter(|_| is_unique) {
-        Some(id) => id,
-        None => {
-            let id = generate_store_id(node, state);
-            // The marker of `id` lets a repeated binding pass `check_store_contents` without an acceptance.
-            if basis == BindingBasis::Acceptance
-                && state.recovery_phase().is_some()
-                && !state.has_backup_store_id()
-            {
-                engine.write_acceptance_marker().await?;
-            }
-            engine.write_cluster_marker(id).await?;
-            id
-        }
-    };
-    // A backup's addresses may be those of the right bucket, or of a cluster that still runs.
-    if let Some(former_id) =
-        state.store_id().filter(|_| is_move && state.recovery_phase().is_none())
+    if let Some(timeline) = state.store_id()
+        && !is_address_recorded(node, state)
     {
-        let former_addresses: BTreeSet<_> = (addresses.iter())
-            .filter_map(|(&id, address)| state.get_store_address(id).filter(|it| it != address))
-            .map(str::to_owned)
-            .collect();
-        node.runtime.spawn_detached(record_committed_move(
-            node.clone(),
-            former_addresses,
-            former_id,
-            id,
-        ));
-    }
-    node.propose(StoreCommand::BindStore(id, addresses, basis)).await?.map_err(|_| {
-        ErrorCode::Unavailable.with_message("another replica has replaced the store id first")
-    })?;
-    if !is_unique {
-        record_coverage(if is_move { "store_moved" } else { "store_bound" });
-        let address = &node.config.store_address;
-        tracing::info!(store = %id, address, "the cluster is bound to the object store");
+        let addresses = find_bound_witnesses(node, engine, state).await?;
+        let outcome = node.propose(StoreCommand::RecordAddresses(timeline, addresses)).await?;
+        outcome.map_err(|refusal| ErrorCode::Unavailable.with_message(refusal))?;
     }
     Ok(())
 }
 
 /// Returns a random id that can replace that of `state`.
 pub(crate) fn generate_store_id(node: &Node, state: &ClusterState) -> StoreId {
+    generate_timeline(node, state.store_id())
+}
+
+/// Returns a random timeline that is later than `predecessor`.
+pub(crate) fn generate_timeline(node: &Node, predecessor: Option<TimelineId>) -> TimelineId {
     // 53 bits are exact in every JSON parser.
-    StoreId::replace(state.store_id(), node.runtime.random_u64() >> 11)
+    TimelineId::replace(predecessor, node.runtime.random_u64() >> 11)
+}
+
+/// Returns the archived log in this replica's store, once the cluster has an id.
+pub(crate) async fn get_archived_log(node: &Node) -> &Archive {
+    super::wait_for_engine(node).await;
+    node.archived_log.get().expect("it is set before the engine")
+}
+
+/// Opens `timeline` after `end` in this replica's store, which fences the former writer, and commits that.
+#[allow(dead_code, reason = "the replay follows in its own commit")]
+pub(crate) async fn open_timeline(
+    node: &Node,
+    end: Option<&ArchiveEnd>,
+    timeline: TimelineId,
+    basis: BindingBasis,
+) -> Result<ArchiveEnd, BindingError> {
+    let (former, engine) = (node.read(ClusterState::store_id), super::wait_for_engine(node).await);
+    let addresses = find_replica_witnesses(node, engine).await?;
+    engine.write_cluster_marker(timeline).await?;
+    let opening = get_archived_log(node).await.open_timeline(end, timeline).await?;
+    node.propose(StoreCommand::OpenTimeline { former, timeline, addresses, basis })
+        .await?
+        .map_err(|_| {
+            ErrorCode::Unavailable.with_message("another replica has opened a timeline first")
+        })?;
+    Ok(opening)
 }
 
 /// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.
@@ -266,15 +271,15 @@ async fn check_store_contents(
     if let Some(id) = state.get_source_store_id() {
         return match state.recovery_phase().is_some() && engine.has_marker(id).await? {
             true => Ok(()),
-            false if engine.has_store_id_marker().await? => Err(BindingError::FormerStore),
-            false => Err(BindingError::Missing("marker")),
+            false if engine.has_store_id_marker().await? => Err(BindingError::FormerStore(id)),
+            false => Err(BindingError::Missing("marker", Some(id))),
         };
     }
     if !state.may_have_stored_data() {
         return Ok(());
     }
     if !engine.has_any_marker().await? {
-        return Err(BindingError::Missing("marker"));
+        return Err(BindingError::Missing("marker", None));
     }
     let sample = sample_owners(state);
     let lookups = stream::iter(sample.clone()).map(async |origin| match &origin {
@@ -293,7 +298,7 @@ async fn check_store_contents(
     if state.recovery_phase().is_some() && (has_template || engine.has_store_id_marker().await?) {
         return Ok(());
     }
-    Err(BindingError::Missing("recorded snapshots"))
+    Err(BindingError::Missing("recorded snapshots", None))
 }
 
 /// Returns evenly spaced writers of the recorded templates and snapshots that are not damaged.
@@ -361,7 +366,7 @@ mod tests {
         .await
         {
             Ok(()) => true,
-            Err(BindingError::Missing(_)) => false,
+            Err(BindingError::Missing(..)) => false,
             Err(error) => panic!("{error}"),
         };
         let insert_manifest = |id: &str| {

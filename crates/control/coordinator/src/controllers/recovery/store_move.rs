@@ -6,22 +6,22 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{ClusterState, StoreId, VmEvent, VmReport};
 use sandplane_protocol::host_stream::ConfirmedStore;
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use super::host_stores::check_host_store;
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct GetStoreAddress;
 
 impl Rpc for GetStoreAddress {
-    const PATH: &'static str = "/node/v4/store-address";
+    const PATH: &'static str = "/node/v5/store-address";
     type Reply = String;
 }
 
@@ -31,7 +31,7 @@ impl PeerQuery for GetStoreAddress {
     }
 }
 
-/// Returns the store id for hosts, unless this replica may be about to replace it.
+/// Returns the store id for hosts, unless most replicas may use another store.
 pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Option<StoreId> {
     let may_move = is_address_changed(state, node.config.replica.id, &node.config.store_address)
         && !node.recovery.is_store_move_checked.load(Ordering::Relaxed);

@@ -11,6 +11,7 @@ use axum::extract::State;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
     ClusterState, Host, HostId, LeaseState, SessionId, StoreCommand, StoreId,
 };
@@ -19,10 +20,9 @@ use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
-use super::move_records::check_move_records;
 use super::store_binding::BindingError;
+use super::timelines::MoveError;
 use super::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
 use crate::hosts::get_identity;
 use crate::node::Node;
@@ -30,11 +30,11 @@ use crate::node::Node;
 const MAX_CONCURRENT_HOST_CALLS: usize = 256;
 
 /// Asks a replica for its store address, if that store has the challenge with this nonce.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct FindChallenge(u64);
 
 impl Rpc for FindChallenge {
-    const PATH: &'static str = "/node/v4/store-challenge";
+    const PATH: &'static str = "/node/v5/store-challenge";
     type Reply = Option<String>;
 }
 
@@ -54,6 +54,37 @@ pub(crate) async fn find_replica_witnesses(
     node: &Node,
     engine: &SnapshotEngine,
 ) -> Result<BTreeMap<u64, String>, BindingError> {
+    collect_witnesses(node, engine, |_| true).await
+}
+
+/// Like [`find_replica_witnesses`], and fails if they may all have left the store of `state` for a copy.
+pub(super) async fn find_bound_witnesses(
+    node: &Node,
+    engine: &SnapshotEngine,
+    state: &ClusterState,
+) -> Result<BTreeMap<u64, String>, BindingError> {
+    // Any two majorities intersect, so only a state without addresses records none of these.
+    let is_bound = |addresses: &BTreeMap<u64, String>| {
+        addresses.iter().any(|(&id, address)| state.get_store_address(id) == Some(address))
+            || addresses.keys().all(|&id| state.get_store_address(id).is_none())
+            || is_bug_planted("r15_move_keeps_store_id")
+    };
+    let addresses = collect_witnesses(node, engine, is_bound).await?;
+    match state.store_id() {
+        _ if is_bound(&addresses) => Ok(addresses),
+        Some(timeline) if state.get_seal_index().is_none() => {
+            Err(MoveError::Unsealed(timeline).into())
+        }
+        _ => Err(BindingError::Sealed),
+    }
+}
+
+/// Asks the replicas until a majority that `is_sufficient` accepts have found a new challenge, or all have answered.
+async fn collect_witnesses(
+    node: &Node,
+    engine: &SnapshotEngine,
+    is_sufficient: impl Fn(&BTreeMap<u64, String>) -> bool,
+) -> Result<BTreeMap<u64, String>, BindingError> {
     let (config, client) = (&node.config.replica, &node.create_replica_client());
     let request = &FindChallenge(node.runtime.random_u64());
     engine.write_challenge(request.0).await?;
@@ -63,7 +94,7 @@ pub(crate) async fn find_replica_witnesses(
         .collect();
     let mut addresses = BTreeMap::from([(config.id, node.config.store_address.clone())]);
     let (replica_count, mut denial_count) = (config.peers.len(), 0);
-    while addresses.len() <= replica_count / 2
+    while (addresses.len() <= replica_count / 2 || !is_sufficient(&addresses))
         && let Some((id, reply)) = replies.next().await
     {
         denial_count += usize::from(matches!(reply, Ok(None)));
@@ -81,14 +112,17 @@ pub(crate) async fn find_replica_witnesses(
     }
 }
 
-/// Fails unless this replica's store is the one that a majority of the replicas use. A copy of that store
+/// Fails unless this replica's store is the cluster's, and is not sealed. A copy of that store
 /// has the marker too.
 pub(crate) async fn check_replica_store(
     node: &Node,
     engine: &SnapshotEngine,
 ) -> Result<(), BindingError> {
+    if node.read(ClusterState::get_seal_index).is_some() {
+        return Err(BindingError::Sealed);
+    }
     if !node.read(|state| is_address_recorded(node, state)) {
-        find_replica_witnesses(node, engine).await?;
+        find_bound_witnesses(node, engine, &node.read(Clone::clone)).await?;
     }
     Ok(())
 }
@@ -165,15 +199,12 @@ async fn collect_trusted_ids(
     state: &ClusterState,
     hosts: &[&Host],
 ) -> Result<BTreeMap<StoreId, HostId>, RecoveryError> {
-    let lookup = node.runtime.timeout(STORE_TIMEOUT, find_acceptance_floor(node, state));
-    let acceptance_floor = lookup.await.map_err(|_| RecoveryError::Timeout)??;
     let ask_host = async |host: &Host| {
         let request = GetTrustedStoreId { recipient: get_identity(state, host)? };
         let client = node.create_host_client(host.id());
         match client.call_and_close(host.url(), &request, STORE_TIMEOUT).await {
             Ok(reply) => Ok(reply
                 .filter(|&(id, incarnation)| !state.is_store_id_replaced(id, incarnation))
-                .filter(|(_, incarnation)| acceptance_floor.is_none_or(|it| incarnation.0 > it))
                 .map(|(id, _)| (id, host.id().clone()))),
             Err(_) => Err(RecoveryError::TrustedIdUnknown { host: host.id().clone() }),
         }
@@ -187,20 +218,19 @@ async fn collect_trusted_ids(
     Ok(trusted_ids)
 }
 
-/// Returns the store's lowest counter floor, if the backup has no store id, the store has the acceptance
-/// marker, and a replica has `--accept-empty-store`. That acceptance gave up the ids of the incarnations up
-/// to the floor. A cluster that has moved from this store had higher incarnations, so its ids still count.
-async fn find_acceptance_floor(
-    node: &Node,
+/// Fails if release e5be025f has recorded a move from this store that `state` does not know. A store that only
+/// changed its address has the marker of that move, and so does a later copy of the new bucket.
+async fn check_move_records(
     state: &ClusterState,
-) -> Result<Option<u64>, RecoveryError> {
-    let has_flag =
-        node.config.replica.peers.keys().any(|&id| state.get_used_store_acceptance(id).is_some());
-    let engine = wait_for_engine(node).await;
-    if !has_flag || state.has_backup_store_id() || !engine.find_acceptance_marker().await? {
-        return Ok(None);
+    engine: &SnapshotEngine,
+) -> Result<(), RecoveryError> {
+    for id in engine.list_move_records().await? {
+        let is_known = state.is_timeline_replaced(id) || state.is_timeline_abandoned(id);
+        if !is_known && !engine.find_marker(id).await? {
+            return Err(RecoveryError::StoreMoved { id });
+        }
     }
-    Ok(engine.list_counter_floors().await?.pop_first())
+    Ok(())
 }
 
 /// Fails unless the store of `current_id` has the marker of each of `trusted_ids`. A move copies the earlier
@@ -218,10 +248,9 @@ async fn check_trusted_markers(
     if !markers[&current_id] {
         return Err(RecoveryError::MarkerMissing);
     }
-    // An acceptance gives up the objects that only another bucket has.
-    let is_accepted = state.is_store_accepted();
-    match trusted_ids.into_iter().find(|(id, _)| !markers[id]) {
-        Some((id, host)) if !is_accepted => Err(RecoveryError::TrustedMarkerMissing { host, id }),
+    match trusted_ids.into_iter().find(|&(id, _)| !markers[&id] && !state.is_timeline_abandoned(id))
+    {
+        Some((id, host)) => Err(RecoveryError::TrustedMarkerMissing { host, id }),
         _ => Ok(()),
     }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::SnapshotRef;
 use sandplane_protocol::rpc::{Rpc, RpcError};
 use sandplane_snapshot::{RestoreError, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
@@ -23,11 +23,11 @@ const PEER_READ_TIMEOUT_SECONDS: [u64; 4] = [2, 4, 8, 16];
 const DELEGATED_READ_TIMEOUT_SECONDS: [u64; 7] = [2, 4, 8, 16, 32, 128, 512];
 
 /// Leader to replica: reads all that a restore of the snapshot needs.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct ReadSnapshot(SnapshotRef);
 
 impl Rpc for ReadSnapshot {
-    const PATH: &'static str = "/node/v4/read-snapshot";
+    const PATH: &'static str = "/node/v5/read-snapshot";
     /// Whether it can be restored, or `None` if the store did not answer or may not be the cluster's.
     type Reply = Option<bool>;
 }

@@ -129,6 +129,9 @@ pub struct Host {
     /// The silence that leaders have counted for a generation of each lease, which none grants any more.
     #[tag(23)]
     pub(crate) silences: BTreeMap<Incarnation, (Generation, Duration)>,
+    /// See [`Self::get_leased_since`].
+    #[tag(24)]
+    pub(crate) leased_since: LogIndex,
 }
 
 impl Host {
@@ -280,7 +283,28 @@ impl Host {
             }
             assignments.reverse();
         }
-        AssignmentUpdate { since_index, index: self.assignment_index, assignments }
+        AssignmentUpdate {
+            since_index,
+            index: self.assignment_index,
+            assignments,
+            log: Default::default(),
+        }
+    }
+
+    /// Returns whether a VM waits for an entry after `previous_index`, up to `archived_index`.
+    pub fn has_vm_released_between(
+        &self,
+        previous_index: LogIndex,
+        archived_index: LogIndex,
+    ) -> bool {
+        // An assignment names no index above that of its latest change.
+        let mut changes =
+            self.change_order.iter().rev().take_while(|(index, ..)| *index > previous_index);
+        previous_index < archived_index
+            && changes.any(|(_, session, vm)| {
+                let (_, assignment) = &self.assignments[&(session.clone(), *vm)];
+                assignment.is_released_between(previous_index, archived_index)
+            })
     }
 
     /// Fails unless `expected` is the current incarnation.

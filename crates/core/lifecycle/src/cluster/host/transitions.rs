@@ -51,6 +51,7 @@ impl Transaction<'_> {
             leases: BTreeMap::from([(incarnation, lease)]),
             assignment_index: self.index(),
             lease_index: self.index(),
+            leased_since: self.compute_leased_since(previous),
             counts_unreported_vms: self.has_version4_rules(),
             // A recovery forgets every assignment, and the hosts that joined after the backup.
             awaits_inventory: has_unassigned_vms
@@ -219,7 +220,11 @@ impl Transaction<'_> {
         self.state.require_host(&id.host)?.check_incarnation(id.incarnation)?;
         let lease = self.require_lease_generation(id)?;
         let lease = Lease { state: LeaseState::Live, generation: lease.generation.next(), ..lease };
-        self.update_host(&id.host, |host| host.leases.insert(id.incarnation, lease));
+        let leased_since = self.compute_leased_since(self.state.get_host(&id.host));
+        self.update_host(&id.host, |host| {
+            host.leases.insert(id.incarnation, lease);
+            host.leased_since = leased_since;
+        });
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sandplane_encoding::Numbered;
 
 use super::drain::DeferredDrain;
-use crate::cluster::{integrity, placement, recovery};
+use crate::cluster::{archive, integrity, placement, recovery};
 use crate::{CallId, ExitReason, Generation, Incarnation, Session};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -36,6 +36,8 @@ pub(crate) struct SessionExtension {
     /// Concerns the activated VM.
     #[tag(10)]
     pub(crate) deferred_drain: Option<DeferredDrain>,
+    #[tag(11)]
+    pub(crate) archive: archive::SessionFields,
 }
 
 /// What hosts reported about the latest activated VM.

@@ -34,6 +34,7 @@ impl Transaction<'_> {
             let is_stale = epoch < session.epoch || attempt.is_some_and(|it| it != session.attempt);
             let change_count = self.effect.sessions.len();
             self.cause = report.event.get_cause();
+            self.delays_vms = report.event.delays_vms();
             if report.epoch > session.epoch {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else if self.state.is_log_lost() {
@@ -181,6 +182,10 @@ impl Transaction<'_> {
                 record_coverage("idle_eviction_refused");
                 vm.eviction = None;
             }
+            // The copy of a sealed bucket may lack the snapshot. Its host repeats the report.
+            VmEvent::SnapshotStored(_)
+                if self.state.get_seal_index().is_some()
+                    && !is_bug_planted("r15_former_store_snapshot_is_recorded") => {}
             VmEvent::SnapshotStored(stored) => self.record_snapshot(session, stored, unix_millis),
             _ => {}
         }

@@ -6,38 +6,64 @@ use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{BindingBasis, RecoveryPhase, Refusal, RulesVersion, StoreId};
+use crate::{BindingBasis, RecoveryPhase, Refusal, RulesVersion, StoreId, TimelineId};
 
 /// A command on the cluster's binding to its object store.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub enum StoreCommand {
-    /// Binds the cluster to the store that holds this id's marker, if the id is or replaces the current
-    /// one. The map has the address of each replica that has proved that it uses that store.
+    /// Records the address of each replica that has proved that it uses the store of this timeline.
     #[tag(1)]
-    BindStore(StoreId, BTreeMap<u64, String>, BindingBasis),
+    RecordAddresses(TimelineId, BTreeMap<u64, String>),
     /// Records that most hosts have found the marker of this id, if it is the current one.
     #[tag(2)]
     ConfirmStore(StoreId),
-    /// Records that a replica has used its acceptance of an empty store with this label, or has none.
+    /// Lets a recovery continue without what its bucket lacks of this timeline and the earlier ones.
     #[tag(3)]
-    RecordStoreAcceptance(u64, Option<String>),
+    AbandonTimeline(TimelineId),
+    /// Replaces the timeline `former` by the later `timeline`, whose marker is in the store at `addresses`.
+    #[tag(4)]
+    OpenTimeline {
+        /// The expected current timeline.
+        #[tag(1)]
+        former: Option<TimelineId>,
+        /// The new timeline.
+        #[tag(2, required)]
+        timeline: TimelineId,
+        /// The address of each replica that has proved that it uses the store.
+        #[tag(3)]
+        addresses: BTreeMap<u64, String>,
+        /// Why that store has the cluster's objects.
+        #[tag(4, required)]
+        basis: BindingBasis,
+    },
+    /// Ends this timeline for a bucket move. No snapshot is recorded until the next is opened.
+    #[tag(5)]
+    SealTimeline(TimelineId),
 }
 
 impl StoreCommand {
     pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
         match self {
-            Self::BindStore(id, addresses, basis) => {
-                transaction.state.bind_store(id, addresses, basis)
+            Self::RecordAddresses(timeline, addresses) => {
+                transaction.state.get_timeline_fields(timeline)?.store_addresses.extend(addresses);
             }
-            Self::ConfirmStore(id) => transaction
-                .state
-                .confirm_store(id)
-                .map(|()| transaction.apply_deferred_retirements()),
-            Self::RecordStoreAcceptance(replica_id, label) => {
-                transaction.state.record_store_acceptance(replica_id, label);
-                Ok(())
+            Self::OpenTimeline { former, timeline, addresses, basis } => {
+                transaction.state.open_timeline(former, timeline, addresses, basis)?;
+            }
+            Self::ConfirmStore(timeline) => {
+                transaction.state.get_timeline_fields(timeline)?.is_store_unconfirmed = false;
+                transaction.apply_deferred_retirements();
+            }
+            Self::AbandonTimeline(timeline) => {
+                let abandoned = &mut transaction.state.store.abandoned_timeline;
+                *abandoned = Some(timeline).max(*abandoned);
+            }
+            Self::SealTimeline(timeline) => {
+                let index = transaction.index();
+                transaction.state.get_timeline_fields(timeline)?.seal_index.get_or_insert(index);
             }
         }
+        Ok(())
     }
 }
 
@@ -45,7 +71,10 @@ impl SubjectCommand for StoreCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
         match self {
             Self::ConfirmStore(_) => phase != RecoveryPhase::Restored,
-            Self::BindStore(..) | Self::RecordStoreAcceptance(..) => true,
+            Self::SealTimeline(_) => false,
+            Self::RecordAddresses(..) | Self::OpenTimeline { .. } | Self::AbandonTimeline(_) => {
+                true
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use imbl::{OrdMap, OrdSet};
 use sandplane_encoding::Numbered;
 
 use super::StoreId;
+use crate::LogIndex;
 
 /// Part of the cluster's state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -28,7 +29,10 @@ pub(crate) struct ClusterFields {
     /// The `counter_floor` of the latest restored backup in this state's history that had `is_store_accepted`.
     #[tag(7)]
     pub(crate) acceptance_counter_floor: u64,
-    /// The label of the acceptance of an empty store that each replica has used.
+    /// The latest timeline that an operator has given up during a recovery.
     #[tag(8)]
-    pub(crate) used_store_acceptances: OrdMap<u64, String>,
+    pub(crate) abandoned_timeline: Option<StoreId>,
+    /// The index of the command that has sealed the timeline `store_id`.
+    #[tag(9)]
+    pub(crate) seal_index: Option<LogIndex>,
 }

@@ -8,12 +8,13 @@ mod fields;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fields::ClusterFields;
 use super::{ClusterState, RecoveryPhase, Refusal};
-use crate::{Generation, Incarnation};
+use crate::{Generation, Incarnation, LogIndex, TimelineId};
 
 /// Identifies the object store to which a cluster is bound. A later binding compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +39,31 @@ impl StoreId {
     }
 }
 
+/// A text is not a timeline id.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0:?} is not a timeline id such as 3-001f4c0a9b7d2e58; `fleet store status` shows the current one"
+)]
+pub struct InvalidTimelineId(String);
+
+impl FromStr for StoreId {
+    type Err = InvalidTimelineId;
+
+    /// `none` names the history of a release without timelines.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_id = || {
+            let (generation, nonce) =
+                text.split_once('-').filter(|(_, nonce)| nonce.len() == 16)?;
+            let generation = Generation(generation.parse::<u32>().ok()?.into());
+            Some(Self { generation, nonce: u64::from_str_radix(nonce, 16).ok()? })
+        };
+        if text == "none" {
+            return Ok(Self::FIRST);
+        }
+        parse_id().ok_or_else(|| InvalidTimelineId(text.to_owned()))
+    }
+}
+
 impl fmt::Display for StoreId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{:016x}", self.generation, self.nonce)
@@ -53,6 +79,8 @@ pub enum BindingBasis {
     Contents,
     /// The store has neither, and the operator has given up the objects that it lacks.
     Acceptance,
+    /// A recovery has replayed the archived log of the store.
+    Replay,
 }
 
 impl ClusterState {
@@ -60,6 +88,20 @@ impl ClusterState {
     /// format version 2 or 3.
     pub fn store_id(&self) -> Option<StoreId> {
         self.store.store_id
+    }
+
+    /// Returns the timeline whose archive must get the commands, unless the state is not complete yet.
+    pub fn get_archived_timeline(&self) -> Option<TimelineId> {
+        if self.has_version5_rules() && self.recovery_phase.is_none() {
+            self.store_id()
+        } else {
+            None
+        }
+    }
+
+    /// Returns the index of the command that has sealed the current timeline for a bucket move.
+    pub fn get_seal_index(&self) -> Option<LogIndex> {
+        self.store.seal_index
     }
 
     /// Returns whether the store may hold a template, a saved snapshot or a tombstone. A backup does
@@ -89,12 +131,6 @@ impl ClusterState {
             || incarnation.0 <= self.store.acceptance_counter_floor
     }
 
-    /// Returns whether the store, or one that it is a copy of, was bound by [`BindingBasis::Acceptance`] since
-    /// the latest restore.
-    pub fn is_store_accepted(&self) -> bool {
-        self.store.is_store_accepted
-    }
-
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {
@@ -112,48 +148,53 @@ impl ClusterState {
         self.store.store_addresses.get(&replica_id).map(String::as_str)
     }
 
-    /// Returns the label of the acceptance of an empty store that `replica_id` has used.
-    pub fn get_used_store_acceptance(&self, replica_id: u64) -> Option<&str> {
-        self.store.used_store_acceptances.get(&replica_id).map(String::as_str)
+    /// Returns whether `timeline` precedes the current one in the history of this state.
+    pub fn is_timeline_replaced(&self, timeline: TimelineId) -> bool {
+        self.store.replaced_store_ids.contains(&timeline)
     }
 
-    pub(crate) fn bind_store(
+    /// Returns the latest timeline that an operator has given up during a recovery.
+    pub fn get_abandoned_timeline(&self) -> Option<TimelineId> {
+        self.store.abandoned_timeline
+    }
+
+    /// Returns whether a recovery may continue although its bucket lacks a part of `timeline`.
+    pub fn is_timeline_abandoned(&self, timeline: TimelineId) -> bool {
+        Some(timeline) <= self.store.abandoned_timeline
+    }
+
+    pub(crate) fn open_timeline(
         &mut self,
-        id: StoreId,
+        former: Option<TimelineId>,
+        timeline: TimelineId,
         addresses: BTreeMap<u64, String>,
         basis: BindingBasis,
     ) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) {
-            if id != StoreId::replace(self.store_id(), id.nonce) {
+        if self.store_id() != Some(timeline) {
+            if self.store_id() != former || Some(timeline) < former {
                 return Err(Refusal::StaleObservation);
             }
-            self.store.replaced_store_ids.extend(self.store.store_id.replace(id));
+            self.store.replaced_store_ids.extend(self.store.store_id.replace(timeline));
             self.store.store_addresses.clear();
+            self.store.seal_index = None;
             if basis != BindingBasis::Marker {
                 self.store.is_store_accepted = basis == BindingBasis::Acceptance;
             }
-            self.store.is_store_unconfirmed |= self.recovery_phase.is_some();
-            // The steps of a recovery so far may have used another store.
-            self.recovery_phase = self.recovery_phase.map(|_| RecoveryPhase::Restored);
+            if basis != BindingBasis::Replay && self.recovery_phase.is_some() {
+                self.store.is_store_unconfirmed = true;
+                // The steps of a recovery so far may have used another store.
+                self.recovery_phase = Some(RecoveryPhase::Restored);
+            }
         }
-        for (replica_id, address) in addresses {
-            self.store.store_addresses.entry(replica_id).or_insert(address);
-        }
+        self.store.store_addresses.extend(addresses);
         Ok(())
     }
 
-    pub(crate) fn confirm_store(&mut self, id: StoreId) -> Result<(), Refusal> {
-        if self.store_id() != Some(id) {
+    /// Returns the fields of `timeline`, if it is the current one.
+    fn get_timeline_fields(&mut self, timeline: TimelineId) -> Result<&mut ClusterFields, Refusal> {
+        if self.store_id() != Some(timeline) {
             return Err(Refusal::StaleObservation);
         }
-        self.store.is_store_unconfirmed = false;
-        Ok(())
-    }
-
-    pub(crate) fn record_store_acceptance(&mut self, replica_id: u64, label: Option<String>) {
-        match label {
-            Some(label) => self.store.used_store_acceptances.insert(replica_id, label),
-            None => self.store.used_store_acceptances.remove(&replica_id),
-        };
+        Ok(&mut self.store)
     }
 }

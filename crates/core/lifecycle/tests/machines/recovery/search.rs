@@ -291,7 +291,7 @@ fn late_search_records_the_upload_of_an_adopted_vm_once_that_vm_is_not_leased() 
 fn search_of_an_unconfirmed_store_supersedes_no_vm() {
     let mut fixture = Fixture::new();
     fixture.state.mark_restored();
-    fixture.commit(StoreCommand::BindStore(
+    fixture.commit(LegacyCommand::BindStore(
         StoreId::FIRST,
         Default::default(),
         BindingBasis::Marker,
@@ -318,7 +318,7 @@ fn search_of_an_unconfirmed_store_supersedes_no_vm() {
 fn host_with_a_deferred_retirement_is_not_drained() {
     let mut fixture = Fixture::new();
     fixture.state.mark_restored();
-    fixture.commit(StoreCommand::BindStore(
+    fixture.commit(LegacyCommand::BindStore(
         StoreId::FIRST,
         Default::default(),
         BindingBasis::Marker,

@@ -359,6 +359,7 @@ fn upload_of_an_earlier_eviction_is_final_only_if_its_vm_has_exited() {
         agent.commit(SessionCommand::Evict(get_session_id(), Epoch(2)));
         if has_exited {
             agent.observe(Observation::Exited);
+            agent.send_one_report();
             assert_eq!(agent.get_stored_purpose(), Some(SnapshotPurpose::Exit));
             continue;
         }

@@ -62,6 +62,7 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
         calls.push(last_sent_at, async move {
             match link.call_or_leave(index, HostRequest::Heartbeat { silence }, timeout).await? {
                 HostReply::Heartbeat(reply) => {
+                    link.check_timeline(index, &reply.update.log)?;
                     link.locate_leader(index);
                     Ok((index, reply, wall_times))
                 }
@@ -147,9 +148,10 @@ fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) 
     store_id.inspect(|&id| {
         link.notify_handler(|handler| handler.record_store_id(id, is_store_trusted))
     });
-    link.state.lock().timeouts = timeouts;
     let grant_index = update.index;
-    let is_granted = link.apply_update(update) >= grant_index && is_granted;
+    let Some(progress) = link.apply_update(update) else { return false };
+    link.state.lock().timeouts = timeouts;
+    let is_granted = progress.applied_index >= grant_index && is_granted;
     let counts_from_reply = is_bug_planted("r10_lease_counts_from_reply");
     let granted_at =
         is_granted.then(|| if counts_from_reply { link.runtime.now() } else { sent_at });

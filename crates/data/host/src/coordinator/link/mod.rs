@@ -24,11 +24,11 @@ use futures::future::select_ok;
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, SessionId, StoreId, Term, Timeouts,
-    VmId, VmInventory, VmReport,
+    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, LogStatus, SessionId, StoreId, Term,
+    Timeouts, VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
-    HostMessage, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
+    HostMessage, HostProgress, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
 };
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::rpc::RpcClient;
@@ -54,8 +54,12 @@ pub struct ServedBinding(pub SessionId, pub Epoch);
 
 /// The host behind a [`CoordinatorLink`]. The link holds no lock while it calls these methods.
 pub trait LinkHandler: Send + Sync {
-    /// Applies `update` unless it is outdated, and returns the applied index.
-    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> LogIndex;
+    /// Applies `update` unless it is outdated, and returns the progress, or `None` if its timeline is replaced.
+    fn apply_assignments(self: Arc<Self>, update: AssignmentUpdate) -> Option<HostProgress>;
+    /// Returns whether the host knows a later timeline than that of `log`.
+    fn is_timeline_replaced(&self, _log: &LogStatus) -> bool {
+        false
+    }
     /// A heartbeat was answered with the cluster's `timeouts`. With `granted_at`, the lease extends
     /// from that time, and the assignments up to the grant have been applied.
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
@@ -327,6 +331,15 @@ impl CoordinatorLink {
         Err(ErrorCode::Unavailable.with_message(message).into())
     }
 
+    /// Fails, and leaves the replica at `index`, if the timeline of its `log` is replaced.
+    fn check_timeline(&self, index: usize, log: &LogStatus) -> Result<(), ApiError> {
+        if self.handler.upgrade().is_none_or(|handler| !handler.is_timeline_replaced(log)) {
+            return Ok(());
+        }
+        self.leave_replica(index, index + 1);
+        Err(describe_replaced_timeline(&self.urls[index]))
+    }
+
     /// Like [`Self::call_replica`], and leaves the replica if it fails.
     async fn call_or_leave(
         self: &Arc<Self>,
@@ -403,12 +416,12 @@ impl CoordinatorLink {
         }
     }
 
-    /// Returns the applied index.
-    fn apply_update(&self, update: AssignmentUpdate) -> LogIndex {
-        let applied_index = self.handler.upgrade().map(|handler| handler.apply_assignments(update));
+    /// Returns `None` if the host refuses the sender's timeline.
+    fn apply_update(&self, update: AssignmentUpdate) -> Option<HostProgress> {
+        let progress = self.handler.upgrade()?.apply_assignments(update)?;
         let mut state = self.state.lock();
-        state.applied_index = state.applied_index.max(applied_index.unwrap_or_default());
-        state.applied_index
+        state.applied_index = state.applied_index.max(progress.applied_index);
+        Some(progress)
     }
 
     fn notify_handler(&self, notify: impl FnOnce(&dyn LinkHandler)) {
@@ -420,4 +433,10 @@ impl CoordinatorLink {
 
 fn reject_reply(reply: &HostReply) -> RequestFailure {
     ErrorCode::Unavailable.with_message(format_args!("unexpected reply {reply:?}")).into()
+}
+
+fn describe_replaced_timeline(url: &str) -> ApiError {
+    ErrorCode::Unavailable.with_message(format_args!(
+        "the replica at {url} is on a timeline that a recovery or a bucket move has replaced"
+    ))
 }

@@ -1,12 +1,14 @@
 //! Committing a new incarnation.
 
+use std::time::Duration;
+
 use sandplane_lifecycle::{AssignmentUpdate, Timeouts};
-use sandplane_protocol::TokenSet;
 use sandplane_protocol::node::{HostIdentity, Register, RegisterReply};
 use sandplane_protocol::rpc::RpcClient;
+use sandplane_protocol::{ApiError, ErrorCode, TokenSet};
 use sandplane_runtime::{HedgePolicy, HedgedCall, Runtime};
 
-use super::create_hedge_config;
+use super::{create_hedge_config, describe_replaced_timeline};
 use crate::AgentError;
 
 /// Only every this many failed attempts is logged.
@@ -48,7 +50,7 @@ pub async fn register_incarnation(
                 return Ok(Registration {
                     identity,
                     timeouts,
-                    update,
+                    update: *update,
                     runtime,
                     rpc,
                     urls,
@@ -72,7 +74,7 @@ async fn call_until_answered(
     let timeout = Timeouts::default().lease_duration;
     let policy = HedgePolicy::new(create_hedge_config());
     let get_index = |target: usize| (first_index + target) % urls.len();
-    let start_attempt = |target| rpc.call(&urls[get_index(target)], request, timeout);
+    let start_attempt = |target| send_registration(rpc, &urls[get_index(target)], request, timeout);
     let mut call = HedgedCall::new(runtime, &policy, urls.len());
     let mut failure_count = 0_u64;
     loop {
@@ -86,4 +88,25 @@ async fn call_until_answered(
             }
         }
     }
+}
+
+/// Sends `request` once, and refuses a reply from an earlier timeline than that of its position.
+async fn send_registration(
+    rpc: &RpcClient,
+    url: &str,
+    request: &Register,
+    timeout: Duration,
+) -> Result<RegisterReply, ApiError> {
+    let reply = rpc
+        .call(url, request, timeout)
+        .await
+        .map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+    if let RegisterReply::Registered { identity, update, .. } = &reply
+        && let Some(position) = &request.log_position
+        && position.identity.cluster == identity.cluster
+        && update.log.is_replaced_by(&position.log)
+    {
+        return Err(describe_replaced_timeline(url));
+    }
+    Ok(reply)
 }

@@ -171,7 +171,9 @@ impl Reader {
             }
             match message {
                 ReplicaMessage::Assignments(update) => {
-                    self.sender.try_send(&HostMessage::Applied(link.apply_update(update)))?;
+                    if let Some(progress) = link.apply_update(update) {
+                        self.sender.try_send(&HostMessage::Applied(progress))?;
+                    }
                 }
                 ReplicaMessage::Elected(term) => link.record_role(self.index, term, true),
                 ReplicaMessage::FindChallenge(nonce) => {

@@ -1,5 +1,6 @@
 //! Drawing a fault list from a seed.
 
+mod archive;
 mod late_resumes;
 mod lost_pages;
 mod sequences;
@@ -21,7 +22,7 @@ use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, Obje
 /// Separates the faults' random stream from that of the settings.
 const FAULT_STREAM: u64 = 1;
 
-const RAFT_APPEND_PATH: &str = "/raft/v1/appends";
+const RAFT_APPEND_PATH: &str = "/raft/v5/appends";
 const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
 /// Matches drains and undrains.
 const DRAIN_PATH: &str = "drain";
@@ -33,7 +34,7 @@ const PATHS: [&str; 14] = [
     ASSIGNMENTS_PATH,
     "/raft/",
     RAFT_APPEND_PATH,
-    "/raft/v1/forward",
+    "/raft/v5/forward",
     "/v1/sessions",
     "/resume",
     "/evict",
@@ -64,7 +65,7 @@ struct Generator<'a> {
 type GenerateKind = fn(&mut Generator<'_>) -> FaultKind;
 
 /// A run uses a random subset of these, because some faults mask others.
-const FAULT_FAMILIES: [GenerateKind; 33] = [
+const FAULT_FAMILIES: [GenerateKind; 34] = [
     |it| FaultKind::MessageLoss(it.draw_probability()),
     |it| FaultKind::MessageDuplication(it.draw_probability()),
     |it| FaultKind::LateMessages(it.draw_probability()),
@@ -97,6 +98,8 @@ const FAULT_FAMILIES: [GenerateKind; 33] = [
     },
     |_| FaultKind::StoreOutage,
     |it| FaultKind::StorePartition(vec![it.draw_server()]),
+    // Hosts can still upload, and nothing is archived.
+    |_| FaultKind::StorePartition((1..=3).map(Node::Replica).collect()),
     |it| FaultKind::CorruptHostReads(it.draw_host_number()),
     |it| it.draw_object_damage(),
     |it| FaultKind::Latency(it.draw_server(), it.rng.draw_millis(20..=2000)),
@@ -136,6 +139,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         faults.extend(generator.draw_late_resumes(phase));
         faults.extend(generator.draw_slow_restores(phase));
         faults.extend(generator.draw_page_losses(phase, &faults));
+        faults.extend(generator.draw_archive_faults(phase, &faults));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);

@@ -1,16 +1,15 @@
-//! Verified reads, and the evidence that separates a damaged object from a failed transfer.
+//! Reads from the store, and the evidence that separates a damaged object from a failed transfer.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::SnapshotOrigin;
-use sandplane_runtime::{CpuWork, StoreError};
+use sandplane_runtime::StoreError;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use super::{Defect, ReadFailure, ReadTarget};
 use crate::RestoreError;
-use crate::format::{FormatError, Hash, hash_bytes};
-use crate::io::{IoClass, Reservation};
+use crate::format::FormatError;
+use crate::io::Reservation;
 use crate::marker::MISSING_MARKER;
 use crate::store::requests::Operation;
 use crate::store::unreadable::FailedReads;
@@ -18,53 +17,14 @@ use crate::store::unreadable::FailedReads;
 /// Number of consecutive reads that must show the same defect before it is attributed to the object.
 const REQUIRED_OBSERVATIONS: u32 = 5;
 
-/// A byte range of an object.
-pub(crate) struct ReadTarget {
-    pub(crate) writer: SnapshotOrigin,
-    pub(crate) key: String,
-    pub(crate) range: Range<u64>,
-    /// Size of the decoded result.
-    pub(crate) output_bytes: u64,
-    pub(crate) work: CpuWork,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Defect {
-    /// The object was not found, or ended before the range did.
-    Incomplete,
-    /// The bytes with this hash failed verification.
-    WrongBytes(Hash),
-}
-
-struct ReadFailure {
-    /// `None` if the request failed, which says nothing about the object.
-    defect: Option<Defect>,
-    is_throttled: bool,
-    cause: String,
-}
-
 impl Operation<'_> {
-    /// Reads `target` until `decode` accepts it, the object proves corrupt or the operation stalls.
-    /// The reservation covers the result's memory.
-    pub(crate) async fn read_verified<T: Send + 'static>(
+    /// Reads `target` from the store until `decode` accepts it, the object proves corrupt or the
+    /// operation stalls.
+    pub(super) async fn read_from_store<T: Send + 'static>(
         &self,
         target: ReadTarget,
-        decode: impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static,
+        decode: Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), RestoreError> {
-        self.read_fetched(target, None, decode).await
-    }
-
-    /// Like [`Self::read_verified`], but first tries `fetched_data`, an earlier read of `target`.
-    pub(crate) async fn read_fetched<T: Send + 'static>(
-        &self,
-        target: ReadTarget,
-        fetched_data: Option<Bytes>,
-        decode: impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static,
-    ) -> Result<(T, Reservation), RestoreError> {
-        let decode = Arc::new(decode);
-        if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
-            return Ok(output);
-        }
         let mut backoff = self.engine.create_backoff();
         let (mut last_defect, mut observation_count) = (None, 0);
         let (mut defect_count, mut is_marker_missing) = (0, false);
@@ -119,63 +79,10 @@ impl Operation<'_> {
         }
     }
 
-    fn record_invalid_read(&self, key: &str) {
+    pub(super) fn record_invalid_read(&self, key: &str) {
         let mut stats = self.engine.stats.lock();
         stats.invalid_reads += 1;
         self.engine.suspect_objects.add_object(key, stats.invalid_reads);
-    }
-
-    /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.
-    pub(crate) async fn read_local_copy<T: Send + 'static>(
-        &self,
-        target: &ReadTarget,
-        fetched_data: Option<Bytes>,
-        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
-    ) -> Option<(T, Reservation)> {
-        if let Some(data) = fetched_data {
-            let reservation =
-                self.reserve_local_buffer(target, self.reserve_target_buffer(target)).await;
-            let result = self.decode_download(target, data, reservation, decode).await;
-            return result.inspect_err(|_| self.record_invalid_read(&target.key)).ok();
-        }
-        let cache = self.cache.filter(|it| it.contains_object(&target.key, target.range.end))?;
-        self.wait_for_disk().await;
-        let reservation =
-            self.reserve_local_buffer(target, self.reserve_decode_buffer(target)).await;
-        let data = cache.read_range(self.class, &target.key, target.range.clone()).await?;
-        let length = data.len() as u64;
-        let result = self.decode_bytes(target, data, reservation, decode).await;
-        let output = result.inspect_err(|_| record_coverage("cache_read_invalid")).ok()?;
-        record_coverage("cache_read_valid");
-        self.engine.stats.lock().cached_bytes += length;
-        Some(output)
-    }
-
-    /// Reserves the buffer of a fault in a budget that an outage cannot exhaust. Other classes use
-    /// `reserve_shared`.
-    async fn reserve_local_buffer(
-        &self,
-        target: &ReadTarget,
-        reserve_shared: impl Future<Output = Reservation>,
-    ) -> Reservation {
-        let bytes = target.range.end - target.range.start + target.output_bytes;
-        match self.class {
-            IoClass::Fault => self.engine.io.local_fault_budget.reserve(self.class, bytes).await,
-            _ => reserve_shared.await,
-        }
-    }
-
-    async fn reserve_target_buffer(&self, target: &ReadTarget) -> Reservation {
-        self.reserve_read_buffer(target.range.end - target.range.start + target.output_bytes).await
-    }
-
-    /// Like [`Self::reserve_target_buffer`], and also waits for the operation's `decode_limit`.
-    async fn reserve_decode_buffer(&self, target: &ReadTarget) -> Reservation {
-        let mut reservation = self.reserve_target_buffer(target).await;
-        if let Some(limit) = &self.decode_limit {
-            reservation.decode_permit = Some(limit.acquire(self.class, target.output_bytes).await);
-        }
-        reservation
     }
 
     async fn read_once<T: Send + 'static>(
@@ -219,7 +126,7 @@ impl Operation<'_> {
     }
 
     /// Decodes bytes from the store, and caches them if they are valid.
-    async fn decode_download<T: Send + 'static>(
+    pub(super) async fn decode_download<T: Send + 'static>(
         &self,
         target: &ReadTarget,
         data: Bytes,
@@ -232,27 +139,6 @@ impl Operation<'_> {
             cache.write_range(&target.key, target.range.start, data);
         }
         Ok(output)
-    }
-
-    async fn decode_bytes<T: Send + 'static>(
-        &self,
-        target: &ReadTarget,
-        data: Bytes,
-        mut reservation: Reservation,
-        decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
-    ) -> Result<(T, Reservation), ReadFailure> {
-        let (decode, output_bytes) = (decode.clone(), target.output_bytes as usize);
-        let job = move || {
-            let output = decode(&data).map_err(|FormatError(cause)| ReadFailure {
-                defect: Some(Defect::WrongBytes(hash_bytes(&data))),
-                is_throttled: false,
-                cause,
-            })?;
-            drop(data);
-            reservation.shrink_to(output_bytes);
-            Ok((output, reservation))
-        };
-        self.compute(target.work, job).await
     }
 
     /// Returns whether the repeatedly observed `defect` is the object's, or `None` if the store is

@@ -1,0 +1,104 @@
+//! Bases: backups of the whole state, stored in parts so that a writer holds one part at a time.
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use sandplane_consensus::{Backup, FormatError, StateMachine};
+use sandplane_lifecycle::{LogIndex, Term};
+use sandplane_runtime::{CpuWork, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::{Archive, ArchiveEnd, ArchiveError};
+
+const MAX_CONCURRENT_PART_READS: usize = 4;
+
+/// A stored copy of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// The term of the entry at `index`.
+    pub term: Term,
+    /// The index of the last entry that the state includes.
+    pub index: LogIndex,
+    /// No segment below this sequence number has a command after `index`.
+    pub first_sequence: u64,
+    /// Separates the bases of concurrent writers.
+    pub(crate) nonce: u64,
+    pub(crate) part_count: u32,
+}
+
+impl Archive {
+    /// Stores the state at `term` and `index`, which includes every command of `end`. `blocks` are the
+    /// encoding of its [`Backup`]. It is no part of the archive until a segment names it.
+    pub async fn write_base(
+        &self,
+        end: Option<&ArchiveEnd>,
+        (term, index): (Term, LogIndex),
+        mut blocks: BoxStream<'_, Bytes>,
+    ) -> Result<Base, ArchiveError> {
+        let first_sequence = end.map_or(0, |end| end.position.sequence + 1);
+        let first_block = &blocks.next().await.unwrap_or_default();
+        // Each attempt has its own key, so that no late PUT can undo the deletion that `has_base` detects.
+        let create_first_part = || async move {
+            let base = Base {
+                term,
+                index,
+                first_sequence,
+                nonce: self.runtime.random_u64(),
+                part_count: 1,
+            };
+            self.store.create(&self.keys.format_part_key(&base, 0), first_block.clone()).await?;
+            Ok(base)
+        };
+        let mut base = self.send_with_retries(create_first_part).await?;
+        while let Some(block) = blocks.next().await {
+            let key = self.keys.format_part_key(&base, base.part_count);
+            self.send_with_retries(|| self.store.put(&key, block.clone()).err_into()).await?;
+            base.part_count += 1;
+        }
+        Ok(base)
+    }
+
+    /// Returns whether the newest base of `end` exists. Then no segment after `end` has been trimmed.
+    pub async fn has_base(&self, end: &ArchiveEnd) -> Result<bool, ArchiveError> {
+        let Some(base) = end.get_newest_base() else { return Ok(false) };
+        let key = self.keys.format_part_key(&base, 0);
+        match self
+            .send_hedged(&self.read_policy, || self.store.get(&key, Some(0..1)).err_into())
+            .await
+        {
+            Ok(_) => Ok(true),
+            Err(ArchiveError::Store(StoreError::NotFound | StoreError::InvalidRange)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) async fn read_base<M: StateMachine>(&self, base: Base) -> Result<M, ArchiveError> {
+        let read_part = |part_index| async move {
+            let key = self.keys.format_part_key(&base, part_index);
+            match self.send_with_retries(|| self.store.get(&key, None).err_into()).await {
+                Err(ArchiveError::Store(StoreError::NotFound)) => {
+                    Err(ArchiveError::Missing { key })
+                }
+                result => result.map(Vec::from),
+            }
+        };
+        let read_state = || async move {
+            let parts = stream::iter(0..base.part_count).map(read_part);
+            let bytes = parts.buffered(MAX_CONCURRENT_PART_READS).try_concat().await?;
+            let work = CpuWork::Serialize(bytes.len() as u64);
+            let decode = move || match Backup::<M>::decode(&bytes)? {
+                backup if backup.index == base.index => Ok(backup.state),
+                backup => Err(FormatError::Malformed(format!(
+                    "it has index {} instead of {}",
+                    backup.index, base.index
+                ))),
+            };
+            let result = self.runtime.compute(work, decode).await;
+            result.map_err(|cause| ArchiveError::Damaged {
+                key: self.keys.format_part_key(&base, 0),
+                cause,
+            })
+        };
+        self.send_with_retries(read_state).await
+    }
+}

@@ -1,0 +1,200 @@
+//! Finding the archive's end, and replaying it.
+
+use futures::{StreamExt, stream};
+use sandplane_consensus::{CommittedCommand, FormatError, StateMachine};
+use sandplane_lifecycle::LogIndex;
+use sandplane_runtime::StoreError;
+
+use crate::keys::parse_sequence;
+use crate::segment::{Segment, SegmentKind};
+use crate::{Archive, ArchiveEnd, ArchiveError, Base};
+
+const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
+
+/// The result of applying the archive's commands.
+#[derive(Clone, Debug)]
+pub struct Replay<M> {
+    /// The state at `end`.
+    pub state: M,
+    /// The last segment that was applied.
+    pub end: ArchiveEnd,
+}
+
+type StoredSegment = (ArchiveEnd, Vec<CommittedCommand>);
+
+impl Archive {
+    /// Returns a segment that was the last at some time during the call, or `None` without an archive.
+    pub async fn find_end(&self) -> Result<Option<ArchiveEnd>, ArchiveError> {
+        let keys = self.list_keys(&self.keys.format_segment_prefix()).await?;
+        let mut end = match keys.iter().filter_map(|key| parse_sequence(key)).max() {
+            Some(sequence) => Some(self.read_required_segment(sequence).await?.0),
+            None => None,
+        };
+        // A listing can omit the newest objects. Doubling the step outruns a busy writer.
+        let mut step = 1;
+        loop {
+            let sequence = end.map_or(0, |end| end.position.sequence + step);
+            match self.read_segment(sequence).await? {
+                Some((later_end, _)) => (end, step) = (Some(later_end), step * 2),
+                None if step == 1 => return Ok(end),
+                None => step = 1,
+            }
+        }
+    }
+
+    /// Returns the segment after `end`, if it exists.
+    pub async fn find_successor(
+        &self,
+        end: &ArchiveEnd,
+    ) -> Result<Option<ArchiveEnd>, ArchiveError> {
+        let Some((successor, _)) = self.read_segment(end.position.sequence + 1).await? else {
+            return Ok(None);
+        };
+        check_chain(Some(end), &successor)?;
+        Ok(Some(successor))
+    }
+
+    /// Loads the newest intact base and replays to the end. Returns `None` if the archive has no state.
+    pub async fn load<M: StateMachine>(&self) -> Result<Option<Replay<M>>, ArchiveError> {
+        let Some(end) = self.find_end().await? else { return Ok(None) };
+        let [Some(newest_base), older_base] = end.header.bases else { return Ok(None) };
+        let (base, state) = match (self.read_base(newest_base).await, older_base) {
+            (Ok(state), _) => (newest_base, state),
+            (
+                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Damaged { .. })),
+                Some(base),
+            ) => {
+                tracing::warn!(%error, "replaying the archived log from its older base");
+                (base, self.read_base(base).await?)
+            }
+            (Err(error), _) => return Err(error),
+        };
+        let (mut replay, mut loaded_base) = (Replay { state, end }, Some(base));
+        for segment in self.read_chain(base.first_sequence, &end).await? {
+            self.apply_segment(&mut replay, segment, &mut loaded_base).await?;
+        }
+        Ok(Some(replay))
+    }
+
+    /// Applies the segments that follow `replay`. After an error it is still the state at its `end`.
+    pub async fn replay_further<M: StateMachine>(
+        &self,
+        replay: &mut Replay<M>,
+    ) -> Result<(), ArchiveError> {
+        let sequence = replay.end.position.sequence;
+        let create_error = || ArchiveError::Missing { key: self.keys.format_segment_key(sequence) };
+        let end = self.find_end().await?.ok_or_else(create_error)?;
+        if end.get_first_retained_sequence() > sequence {
+            *replay = self.load().await?.ok_or_else(create_error)?;
+            return Ok(());
+        }
+        for segment in self.read_chain(sequence + 1, &end).await? {
+            check_chain(Some(&replay.end), &segment.0)?;
+            self.apply_segment(replay, segment, &mut None).await?;
+        }
+        if replay.end != end {
+            return Err(ArchiveError::BrokenChain { sequence: end.position.sequence });
+        }
+        Ok(())
+    }
+
+    /// Returns the segments from `first_sequence` on whose hashes lead to `end`, in ascending order.
+    async fn read_chain(
+        &self,
+        first_sequence: u64,
+        end: &ArchiveEnd,
+    ) -> Result<Vec<StoredSegment>, ArchiveError> {
+        let sequences = stream::iter((first_sequence..=end.position.sequence).rev());
+        let reads = sequences.map(|sequence| self.read_required_segment(sequence));
+        let mut reads = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
+        let (mut segments, mut expected_hash) = (Vec::new(), Some(end.hash));
+        while let Some(segment) = reads.next().await {
+            let mut segment = segment?;
+            if Some(segment.0.hash) != expected_hash {
+                let sequence = segment.0.position.sequence;
+                let key = self.keys.format_copy_key(sequence, expected_hash.unwrap_or_default());
+                let copy = self
+                    .read_segment_at(&key, sequence)
+                    .await?
+                    .filter(|copy| Some(copy.0.hash) == expected_hash);
+                segment = copy.ok_or(ArchiveError::BrokenChain { sequence: sequence + 1 })?;
+            }
+            expected_hash = segment.0.header.previous_hash;
+            segments.push(segment);
+        }
+        segments.reverse();
+        Ok(segments)
+    }
+
+    async fn apply_segment<M: StateMachine>(
+        &self,
+        replay: &mut Replay<M>,
+        (end, commands): StoredSegment,
+        loaded_base: &mut Option<Base>,
+    ) -> Result<(), ArchiveError> {
+        if end.header.kind == SegmentKind::Base
+            && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != *loaded_base)
+        {
+            (replay.state, *loaded_base) = (self.read_base(base).await?, Some(base));
+        }
+        let included_index = loaded_base.map_or(LogIndex(0), |base| base.index);
+        let decode_command = |CommittedCommand { term, index, command }| match M::decode_command(
+            &command,
+        ) {
+            Ok(command) => Ok((term, index, command)),
+            Err(error) => Err(ArchiveError::Damaged {
+                key: self.keys.format_segment_key(end.position.sequence),
+                cause: FormatError::Malformed(format!(
+                    "cannot decode the command at index {index}: {error}; a newer release may have written it"
+                )),
+            }),
+        };
+        let commands = commands.into_iter().filter(|command| command.index > included_index);
+        for (term, index, command) in commands.map(decode_command).collect::<Result<Vec<_>, _>>()? {
+            replay.state.apply(term, index, command);
+        }
+        replay.end = end;
+        Ok(())
+    }
+
+    pub(crate) async fn read_required_segment(
+        &self,
+        sequence: u64,
+    ) -> Result<StoredSegment, ArchiveError> {
+        let segment = self.read_segment(sequence).await?;
+        segment.ok_or_else(|| ArchiveError::Missing { key: self.keys.format_segment_key(sequence) })
+    }
+
+    pub(crate) async fn read_segment(
+        &self,
+        sequence: u64,
+    ) -> Result<Option<StoredSegment>, ArchiveError> {
+        self.read_segment_at(&self.keys.format_segment_key(sequence), sequence).await
+    }
+
+    async fn read_segment_at(
+        &self,
+        key: &str,
+        sequence: u64,
+    ) -> Result<Option<StoredSegment>, ArchiveError> {
+        let read = || async move {
+            let bytes = match self.store.get(key, None).await {
+                Err(StoreError::NotFound) => return Ok(None),
+                result => result?,
+            };
+            let result = Segment::decode(&bytes, sequence);
+            result.map(Some).map_err(|cause| ArchiveError::Damaged { key: key.to_owned(), cause })
+        };
+        self.send_hedged(&self.read_policy, read).await
+    }
+}
+
+pub(crate) fn check_chain(
+    previous: Option<&ArchiveEnd>,
+    next: &ArchiveEnd,
+) -> Result<(), ArchiveError> {
+    if next.header.previous_hash != previous.map(|previous| previous.hash) {
+        return Err(ArchiveError::BrokenChain { sequence: next.position.sequence });
+    }
+    Ok(())
+}

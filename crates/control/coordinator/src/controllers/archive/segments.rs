@@ -1,0 +1,230 @@
+//! Appending one segment, and comparing what the store has with the log.
+
+use sandplane_archive::{ArchiveEnd, ArchiveError, NewSegment, SegmentContents};
+use sandplane_consensus::ReplicaError;
+use sandplane_lifecycle::{ClusterState, LogIndex, TimelineId};
+use sandplane_runtime::StoreError;
+use sandplane_testpoint::record_coverage;
+
+use super::exchange::announce_end;
+use super::{Archiver, compare_last_commands, get_known_end};
+use crate::archive_progress::ArchiveCondition;
+
+const MAX_SEGMENT_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum WriteError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    #[error("cannot read the cluster's marker: {0}")]
+    Marker(#[from] StoreError),
+    #[error("the object store lacks the marker of timeline {0}; check the endpoint and bucket")]
+    MarkerMissing(TimelineId),
+    #[error(
+        "the archive has commands up to index {0} that the replicas' disks have lost; recover the cluster"
+    )]
+    Diverged(LogIndex),
+    #[error(
+        "the archived log continues in timeline {0}, so a recovery has replaced this cluster, or its disks \
+         are older than a bucket move; do not start this replica again with its data directory"
+    )]
+    Fenced(TimelineId),
+}
+
+/// What the writer knows beyond [`crate::archive_progress::ArchiveProgress`].
+#[derive(Default)]
+pub(super) struct Cursor {
+    /// A known end that the store no longer has intact. While it is the latest, only a base can continue.
+    invalid_end: Option<ArchiveEnd>,
+}
+
+impl Archiver<'_> {
+    /// Stores or finds the next segment.
+    pub(super) async fn extend_archive(
+        &self,
+        timeline: TimelineId,
+        cursor: &mut Cursor,
+    ) -> Result<(), WriteError> {
+        let known_end = get_known_end(self.cluster, timeline);
+        let result = match known_end {
+            Some(end) if end.is_sealed() => Ok(()),
+            Some(end) if known_end != cursor.invalid_end => self.append_commands(&end).await,
+            _ => self.resume_archive(timeline, known_end.is_some()).await,
+        };
+        if let Err(WriteError::Archive(ArchiveError::Conflict | ArchiveError::BrokenChain { .. })) =
+            result
+        {
+            cursor.invalid_end = known_end;
+        }
+        result
+    }
+
+    /// Detects a fence without a write.
+    pub(super) async fn check_successor(&self, timeline: TimelineId) -> Result<(), WriteError> {
+        if let Some(end) = get_known_end(self.cluster, timeline)
+            && let Some(successor) = self.archive.find_successor(&end).await?
+            && self.is_log_prefix(timeline, &successor).await?
+        {
+            self.announce_end(successor);
+        }
+        Ok(())
+    }
+
+    /// Continues from the end that the store shows, or begins the archive of `timeline`.
+    async fn resume_archive(
+        &self,
+        timeline: TimelineId,
+        needs_base: bool,
+    ) -> Result<(), WriteError> {
+        if !self.engine.has_marker(timeline).await? {
+            return Err(WriteError::MarkerMissing(timeline));
+        }
+        let (mut end, is_condition_enforced) =
+            futures::try_join!(self.archive.find_end(), self.archive.probe_condition())?;
+        if !is_condition_enforced {
+            tracing::warn!(
+                "the object store ignores If-None-Match, so a recovery cannot fence these replicas"
+            );
+        }
+        if let Some(end) = end
+            && self.is_log_prefix(timeline, &end).await?
+            && (end.is_sealed() || (!needs_base && self.archive.has_base(&end).await?))
+        {
+            self.announce_end(end);
+            return Ok(());
+        }
+        if end.is_some_and(|end| end.position.timeline < timeline) {
+            end = Some(self.archive.open_timeline(end.as_ref(), timeline).await?);
+        }
+        self.append_base(timeline, end.as_ref()).await
+    }
+
+    async fn append_commands(&self, end: &ArchiveEnd) -> Result<(), WriteError> {
+        let (timeline, pending_base) = (end.position.timeline, self.pending_base.get());
+        let Some(commands) =
+            self.cluster.replica.read_commands_after(end.position.index, MAX_SEGMENT_BYTES)
+        else {
+            record_coverage("archive_base_replaces_compacted_log");
+            return self.append_base(timeline, Some(end)).await;
+        };
+        let is_complete =
+            commands.iter().map(|entry| entry.command.len()).sum::<usize>() < MAX_SEGMENT_BYTES;
+        let mut base = None;
+        if is_complete && let Some((base_timeline, new_base)) = pending_base {
+            let min_sequence = end.get_newest_base().map_or(0, |base| base.first_sequence + 1);
+            if base_timeline == timeline
+                && (min_sequence..=end.position.sequence + 1).contains(&new_base.first_sequence)
+            {
+                base = Some(new_base);
+            } else {
+                self.pending_base.set(None);
+            }
+        }
+        match commands
+            .last()
+            .map(|entry| entry.index)
+            .max(base.map(|base| base.index.max(end.position.index)))
+        {
+            Some(index) => {
+                self.append(timeline, Some(end), index, SegmentContents::Commands(commands, base))
+                    .await
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn append_base(
+        &self,
+        timeline: TimelineId,
+        end: Option<&ArchiveEnd>,
+    ) -> Result<(), WriteError> {
+        let base = self.write_base(end).await?;
+        self.append(timeline, end, base.index, SegmentContents::Base(base)).await
+    }
+
+    /// Appends `contents`, which end at `index`.
+    async fn append(
+        &self,
+        timeline: TimelineId,
+        end: Option<&ArchiveEnd>,
+        index: LogIndex,
+        contents: SegmentContents,
+    ) -> Result<(), WriteError> {
+        // This state is at least as new as `contents`.
+        let (current_timeline, seal_index) =
+            self.cluster.read(|state| (state.get_archived_timeline(), state.get_seal_index()));
+        if current_timeline != Some(timeline) {
+            return Ok(());
+        }
+        let own_base = match contents {
+            SegmentContents::Base(base) => Some(base),
+            SegmentContents::Commands(_, base) => base,
+        };
+        let last_command_id = self.cluster.replica.find_last_command_id(index);
+        let segment = NewSegment {
+            timeline,
+            contents,
+            last_command_id,
+            is_sealed: seal_index.is_some_and(|seal_index| seal_index <= index),
+        };
+        let stored_end = self.archive.append(end, segment).await?;
+        // The log may have been compacted meanwhile.
+        let is_own = (own_base.is_some() && own_base == stored_end.get_newest_base())
+            || (last_command_id.is_some() && last_command_id == stored_end.get_last_command_id());
+        if (is_own && stored_end.position.timeline == timeline)
+            || self.is_log_prefix(timeline, &stored_end).await?
+        {
+            self.announce_end(stored_end);
+            return Ok(());
+        }
+        Err(ArchiveError::Conflict.into())
+    }
+
+    /// Returns whether the archive up to `end` is known to be a prefix of the log. Fails if this
+    /// cluster must not continue it.
+    async fn is_log_prefix(
+        &self,
+        timeline: TimelineId,
+        end: &ArchiveEnd,
+    ) -> Result<bool, WriteError> {
+        let (cluster, position) = (self.cluster, end.position);
+        let is_same_log = position.timeline == timeline && !end.is_opening();
+        let compare_with_log = || {
+            if position.index > cluster.replica.get_status().applied_index {
+                return Some(false);
+            }
+            compare_last_commands(cluster, end)
+        };
+        if is_same_log && compare_with_log() == Some(true) {
+            return Ok(true);
+        }
+        // The writer of `end` had applied its commands, and the opening of its timeline.
+        cluster.replica.read_barrier().await?;
+        if cluster.read(ClusterState::get_archived_timeline) != Some(timeline) {
+            return Err(ArchiveError::Conflict.into());
+        }
+        if position.timeline > timeline {
+            record_coverage("archive_writer_fenced");
+            let error = WriteError::Fenced(position.timeline);
+            cluster.archive.set_condition(ArchiveCondition::Fenced);
+            cluster.replica.stop_with_failure(error.to_string());
+            return Err(error);
+        }
+        if is_same_log && compare_with_log() == Some(false) {
+            record_coverage("archive_diverged");
+            cluster.archive.set_condition(ArchiveCondition::Diverged);
+            return Err(WriteError::Diverged(position.index));
+        }
+        Ok(is_same_log && compare_with_log() == Some(true))
+    }
+
+    fn announce_end(&self, end: ArchiveEnd) {
+        // A deposed leader does not continue as a follower that has taken over.
+        let has_taken_over =
+            !self.cluster.is_leader() && self.cluster.archive.get_position() < Some(end.position);
+        *self.announced_position.lock() = has_taken_over.then_some(end.position);
+        announce_end(self.cluster, end);
+    }
+}

@@ -1,0 +1,58 @@
+# The archived log
+
+## Problem
+
+Five of the eleven known ways to lose work were in recovery from a backup, and each fix had produced another. They had one cause: effects left the
+cluster on the authority of a log that can go back. Hints, tombstone notes, counter floors and move records each copied a part of that log to the store.
+So the replicas now store the log itself. This file covers the writer and bucket moves.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the writer gets commands | Raft's log, which is in memory anyway. After a compaction it writes a base. | A queue filled by `apply`: a second copy, with its own bound for a long outage |
+| How replicas learn the archived index | One call to each peer for each segment, and a query after 400 ms of lag | A log entry for each segment: ten commits a second, and an idle cluster needs a special case to stop |
+| Whether a stored segment is ours | The random proposal id of its last command | Term and index: a cluster whose disks were all rolled back uses both again |
+| A paused writer recreates a trimmed key | Trimming deletes bases first, and the writer checks its base after each create | Checking the predecessor needs ordered deletes. A batch delete is unordered, and ten single deletes a second barely keep up. |
+| The timeline's id | The store id, which already changed at each restore and move, and names the marker that hosts check | A second id, with a second challenge |
+| A base | Parts of 4 MiB, encoded on demand | One object, which the writer would hold in memory |
+| A store that ignores `If-None-Match` | A lookup first, and a copy of each segment under its hash | Only hashed keys, which lose the fence on stores that have it |
+| Opening after a move | An operator's command, which checks the seal and the 256 newest manifests | Automatic at the restart, when the copy may still be running |
+
+## Measurements
+
+Simulated, with the latencies of `wave.toml` (PUT 70 ms at p50 and 140 ms at p99; GET 26 and 90 ms), 50 commands a second and no congestion. The lag
+runs from a commit until all three replicas count it as archived: `cargo test --workspace --test recovery command_is_archived -- --nocapture`.
+
+| Seed | p50 | p99 | Segments in 60 s |
+|---|---|---|---|
+| 0 | 160 ms | 290 ms | 578 |
+| 1 | 156 ms | 275 ms | 592 |
+| 2 | 155 ms | 277 ms | 581 |
+
+That is one and a half times a PUT and a GET. Overlapping the GET with the next PUT would save about 13 ms at p50; it is not built. The lag
+while a wave saturates the store has not been measured. An idle cluster writes two bases, 15 minutes apart, and then nothing.
+
+`idle-wave --reduced` with seed 1 went from 4.33 to 4.53 million simulator events, and the archive's own functions were 0.24% of the profile.
+
+A backup's export now uses the same encoder as a base. With 200,000 sessions, one `fleet backup` raised a replica from 183 to 262 MiB in release
+e5be025f, and from 205 to 211 MiB afterwards (one run each; the second is a debug build). The client can still hedge the read barrier, but the
+response's head no longer waits for the encoding, and a dropped duplicate stops encoding.
+
+## What failed
+
+- A segment that only added a base took the base's index. If later segments had passed that base, the archived index fell, and the
+  replicas reported a lost log. The unit tests and 150 seeds missed it, because they wrote no periodic base. With a base every 2 or 16
+  segments and a replay every 2 s, 77 of 200 seeds failed.
+- The first version assumed that a store without the condition can only lose its last segment. A late PUT can replace any.
+- Refusing every unsealed change of address broke local clusters, whose store gets a new port at each start. They now abandon their timeline.
+- Moving `BindStore` to the legacy commands dropped its permission to apply during a recovery. The replay of released transitions caught that.
+
+## Limits
+
+- An abandoned bucket has no seal. A recovery from it is refused only by a host that knows the later timeline. An abandonment
+  takes effect at once, without waiting for most hosts to learn of it.
+- If all disks are rolled back, and Raft then compacts past the archive's end before any replica reaches the store, the writer cannot compare
+  the logs and adds a base. With the default tuning that takes over 50,000 commands.
+- On a store without the condition, a late PUT that replaces the last segment hides its commands until the next write.
+- While the last segment is damaged and no running replica knows it, nothing is archived. Deleting that object lets the replicas continue.
