@@ -32,7 +32,7 @@ def deny_puts(head, _body, forward):
 def inject_host_fault(cluster, host):
     if not HAS_FULL_DISK:
         host.stop_process()
-        host.set_flag("--s3-endpoint", HttpProxy(cluster.store.port, deny_puts).url)
+        host.set_flag("--s3-endpoint", HttpProxy(host.store_proxy.port, deny_puts).url)
         host.start_process()
     else:
         path = fill_disk(host)

@@ -173,7 +173,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_partial_reported_as_full", P1, "damage_not_reported", 2000),
     expect_swarm("r22_rewrite_skips_clean_pages", P2, "good_copy_not_saved", 2000),
     expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 2000),
-    expect_swarm("r22_rollback_skips_verification", P2, "rollback_to_damaged_snapshot", 1000),
+    expect_test("r22_rollback_skips_verification", "testing/sim/tests/orderings/damage.rs"),
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 200),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),

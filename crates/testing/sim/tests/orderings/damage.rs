@@ -8,13 +8,14 @@ use sandplane_protocol::api::{CreateSession, ResumeSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
+use sandplane_sim::Node;
 use sandplane_sim::host_messages::decode_host_message;
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_vm_sim::SimVm;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
-use crate::script::{FIRST_HOST, Script, create_config, run_script};
+use crate::script::{FIRST_HOST, Script, create_config, run_script, run_script_with_bug};
 
 const TEMPLATE_BYTES: u64 = 16 * 4096;
 
@@ -99,13 +100,26 @@ fn eviction_ends_within_the_settling_bound_after_store_throttling() {
 
 #[test]
 fn rollback_keeps_the_vm_that_holds_a_page_with_unreported_damage() {
+    roll_back_to_damaged_snapshot(None);
+}
+
+#[test]
+fn monitor_catches_a_rollback_without_verification() {
+    let run = || roll_back_to_damaged_snapshot(Some("r22_rollback_skips_verification"));
+    let message = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
+    assert!(message.contains("rollback_to_damaged_snapshot"), "{message}");
+}
+
+fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>) {
     for key_part in ["/sessions/lazy/", "/templates/"] {
         let mut config = create_config();
         (config.cache_bytes, config.timeouts.idle_timeout) = (0, Duration::from_secs(300));
         (config.engine.frame_bytes, config.engine.pack_bytes) = (4096, 4096);
-        run_script(&config, &["DamagedRead"], async |script| {
+        run_script_with_bug(&config, planted_bug, &["DamagedRead"], async |script| {
             let (cluster, client) = (&script.cluster, &script.client);
-            let (id, _) = create_lazy_session(script, TEMPLATE_BYTES).await;
+            let template = Some(register_template(script, TEMPLATE_BYTES).await.name);
+            let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
+            let id = client.create_session(&request).await.unwrap().id;
             let guest = client.open_guest(&id);
             guest.write(Device::Disk, 0, "saved".into()).await.unwrap();
             let memory = guest.read(Device::Memory, 0, TEMPLATE_BYTES).await.unwrap().data;
@@ -113,7 +127,8 @@ fn rollback_keeps_the_vm_that_holds_a_page_with_unreported_damage() {
                 .checkpoint_session(&id, client.get_session(&id).await.unwrap().epoch)
                 .await
                 .unwrap();
-            cluster.kill_node(FIRST_HOST);
+            cluster.allow_lease_expiry();
+            cluster.kill_node(Node::Host(2));
             let session = client.wait_for_session(&id, |session| session.rollback_required).await;
             let key = crate::host_disks::list_packs(script, key_part).pop().unwrap();
             cluster.damage_object(&key, ObjectDamage::InvertedByte(10));
@@ -124,7 +139,7 @@ fn rollback_keeps_the_vm_that_holds_a_page_with_unreported_damage() {
                 host: None,
             };
             client.resume_session(&id, &request).await.unwrap_err();
-            cluster.start_node(FIRST_HOST);
+            cluster.start_node(Node::Host(2));
             client.wait_for_session(&id, |session| session.binding.is_some()).await.unwrap();
             let guest = client.open_guest(&id);
             assert_eq!(guest.read(Device::Disk, 0, 5).await.unwrap().data, "saved");

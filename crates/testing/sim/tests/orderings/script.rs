@@ -62,7 +62,21 @@ pub(crate) fn run_script(
     expected_order: &[&str],
     steps: impl AsyncFn(&Script),
 ) {
-    let options = RunOptions { records_timeline: true, ..RunOptions::default() };
+    run_script_with_bug(config, None, expected_order, steps);
+}
+
+/// Like [`run_script`], with `planted_bug` enabled.
+pub(crate) fn run_script_with_bug(
+    config: &ClusterConfig,
+    planted_bug: Option<&'static str>,
+    expected_order: &[&str],
+    steps: impl AsyncFn(&Script),
+) {
+    let options = RunOptions {
+        records_timeline: true,
+        planted_bug: planted_bug.map(Into::into),
+        ..RunOptions::default()
+    };
     for seed in 0..SEED_COUNT {
         let simulation = ClusterSimulation::new(seed, config.clone(), &options).unwrap();
         let report = simulation.run(async |cluster| {
