@@ -13,13 +13,14 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::STORE_TIMEOUT;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
+use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// Covers the PUT of a challenge, and then a peer's GET.
 const CHALLENGE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
 
-/// Writes the tombstone of `id`, whose delete is committed.
+/// Writes the tombstone of `id`, whose delete is committed, once that is archived (R29).
 pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let to_error = |cause: &dyn std::fmt::Display| {
         ErrorCode::Unavailable.with_message(format_args!(
@@ -27,6 +28,8 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
         ))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    let delete_index = node.read(|state| Some(state.get_record(id)?.get_run_index()));
+    node.wait_for_archive(delete_index.unwrap_or_default(), ARCHIVE_TIMEOUT).await?;
     check_store_with_timeout(node, engine).await.map_err(|it| to_error(&it))?;
     let floor = node.read(ClusterState::get_counter_floor);
     engine.write_tombstone(id, floor).await.map_err(|it| to_error(&it))

@@ -49,15 +49,13 @@ pub(crate) async fn remove_deleted_records(node: &Node, engine: &SnapshotEngine)
         drop(state);
         let mut batches = new_ids.chunks(MAX_SESSIONS_PER_REMOVAL);
         let first_batch = has_records.then(|| batches.next().unwrap_or_default());
-        // A tombstone must follow the archiving of its delete (R29), which this later entry shows.
-        let mut is_archived = false;
         for batch in first_batch.into_iter().chain(batches) {
             // After a failure the records are new again in the next round.
             if node.propose(SessionCommand::ScheduleRemovals(batch.to_vec(), time)).await.is_ok() {
-                (previous_time, is_archived) = (Some(time), true);
+                previous_time = Some(time);
             }
         }
-        if is_archived && max_age >= retention + retention / 2 {
+        if max_age >= retention + retention / 2 {
             remove_records(node, engine, &expired_ids).await;
         }
     }

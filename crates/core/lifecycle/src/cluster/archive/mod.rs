@@ -28,7 +28,7 @@ pub(crate) struct ClusterFields {
 /// Part of a session's record. A session without VMs soon has the default again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct SessionFields {
-    /// No VM of the session runs until this entry is archived.
+    /// No VM of the session runs, and its tombstone is not written, until this entry is archived.
     #[tag(1)]
     run_index: LogIndex,
     /// No retired VM of the session is destroyed until this entry is archived.
@@ -69,7 +69,8 @@ impl Host {
 }
 
 impl Session {
-    /// Returns the index up to which the log must be archived before a VM of the session runs.
+    /// Returns the index up to which the log must be archived before a VM of the session runs, or its
+    /// tombstone is written.
     pub fn get_run_index(&self) -> LogIndex {
         self.extension().archive.run_index
     }
@@ -106,10 +107,7 @@ impl Transaction<'_> {
             previous.map(|previous| previous.extension().archive.clone()).unwrap_or_default();
         let index = self.index();
         fields.run_index = fields.run_index.max(self.compute_run_index(previous, session));
-        if session.host().is_none()
-            && (fields.run_index <= self.state.archive.confirmed_index
-                || session.deleted_at_epoch.is_some())
-        {
+        if session.host().is_none() && fields.run_index <= self.state.archive.confirmed_index {
             fields.run_index = LogIndex::default();
         }
         let earlier_vms = previous.map_or(&[][..], |previous| &previous.retired);
