@@ -115,17 +115,25 @@ class LinuxGuest:
 Guests = Sequence[StandInGuest | LinuxGuest]
 
 
+def remove_obsolete_settings(cluster: Cluster, program: Path) -> None:
+    """Removes the key that CHANGELOG.md tells operators to remove, if `program` is the new build."""
+    for node in COORDINATORS if program == NEW else []:
+        path = cluster.directory / f"nodes/coordinator-{node}/config.toml"
+        path.write_text(re.sub(r"(?m)^accept_empty_store = .*\n", "", path.read_text()))
+
+
 def restart_cluster(cluster: Cluster, program: Path) -> None:
     """Replaces every node. The VMs and the old release's configuration files are kept."""
     for nodes in [cluster.hosts, COORDINATORS, ["store"]]:
         cluster.stop_nodes(nodes, signal.SIGTERM)
+    remove_obsolete_settings(cluster, program)
     cluster.start_nodes(program, list(cluster.nodes))
     request_line = "GET sessions?state=unreachable"
     wait_until("every VM is adopted", lambda: not cluster.call_api(request_line)["sessions"])
 
 
 def upgrade_cluster(cluster: Cluster, guests: Guests) -> None:
-    """Follows the procedure of docs/production.md, and uses the guests after each step."""
+    """Follows the procedure of CHANGELOG.md, and uses the guests after each step."""
 
     def list_vm_pids() -> set[int]:
         return {pid for host in cluster.hosts for pid in cluster.list_vm_pids(host)}
@@ -202,6 +210,7 @@ def start_old_cluster() -> Iterator[tuple[Cluster, Guests]]:
 def replace_nodes(cluster: Cluster, program: Path, nodes: list[str]) -> str:
     """Runs `program` on `nodes` for MIXED_SECONDS, and returns the logs of all nodes."""
     cluster.stop_nodes(nodes, signal.SIGTERM)
+    remove_obsolete_settings(cluster, program)
     cluster.spawn_nodes(program, nodes)
     time.sleep(MIXED_SECONDS)
     return "".join(map(cluster.read_log, cluster.nodes))
