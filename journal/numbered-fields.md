@@ -61,3 +61,18 @@ to a file, during that release's `machines`, `orderings` and `recovery` tests an
 and 40 sessions. They were grouped by the rules version, the recovery phase, the variants in the command, outcome and events, and the names of the
 changed fields; reports of several events were left out. The smallest of each group was kept: 2,902 transitions of all 42 commands, in 186 KiB. The test compares whole states, in under a
 second. Its first run found that a new counter of sessions was not rebuilt for records that are copied from a snapshot.
+
+## The switch (R28)
+
+This release is the predecessor of the first rolling upgrade, so its nodes must already report what they support. The simulator has
+a version, `Successor`, that stands for the next release. It has its own tag: with the next free one, this release would decode a real
+version 6 and continue under the rules of version 5.
+
+| Question | Decision |
+|---|---|
+| Does version 5 wait for every replica? | No. The paths of all messages changed, so every node that can connect supports it. Waiting would leave a new cluster with one replica down without rules that its code needs. |
+| Do replicas commit their version, as hosts do? | No, the leader asks them. A replica has no incarnation, so a late duplicate could undo the record of a downgrade. A replica that is downgraded between its answer and the commit stops at that entry, until it is upgraded again. |
+| Does a lost host block the switch? | No, or a machine that is gone would block it for ever. If its old agent returns, that is fenced. |
+
+The simulated successor has no new field, so the simulator checks only the switch. That a later release sends nothing new before the switch
+needs that release's own test against this binary.

@@ -287,6 +287,7 @@ pub(crate) struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    #[cfg(feature = "tools")]
     pub(crate) fn is_cluster_named(&self) -> bool {
         self.cluster.is_some() || !self.coordinators.is_empty()
     }

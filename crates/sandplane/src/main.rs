@@ -25,10 +25,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 
-use crate::commands::{
-    bench, chaos, check, coordinator, demo, dev, e2b, fleet, host, load, session, sim, store,
-    template, token,
-};
+#[cfg(feature = "tools")]
+use crate::commands::{bench, chaos, check, load, sim};
+use crate::commands::{coordinator, demo, dev, e2b, fleet, host, session, store, template, token};
 use crate::logging::LogArguments;
 
 #[global_allocator]
@@ -73,14 +72,19 @@ enum Command {
     /// Generate tokens, and derive a host's tokens from the node tokens
     Token(token::TokenArguments),
     /// Simulate a cluster under faults, deterministically, and check its promises
+    #[cfg(feature = "tools")]
     Sim(sim::SimArguments),
     /// Run a workload on a real cluster, verify every answer and report latencies
+    #[cfg(feature = "tools")]
     Bench(bench::BenchArguments),
     /// Measure the coordinators with synthetic hosts
+    #[cfg(feature = "tools")]
     Load(load::LoadArguments),
     /// Check a recorded history against the promises
+    #[cfg(feature = "tools")]
     Check(check::CheckArguments),
     /// Inject faults into a local cluster under load, and check its promises
+    #[cfg(feature = "tools")]
     Chaos(chaos::ChaosArguments),
     /// Run one coordinator replica
     Coordinator(coordinator::CoordinatorArguments),
@@ -120,6 +124,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
     let run = |future| run_async(&cli.log, future);
     match cli.command {
         Command::Demo(arguments) => run(Box::pin(demo::run_demo(arguments))),
+        #[cfg(feature = "tools")]
         Command::Chaos(arguments) => run(Box::pin(chaos::run_chaos(arguments))),
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, &cli.log))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
@@ -135,9 +140,13 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Token(arguments) => {
             token::run_token_command(arguments).map(|()| ExitCode::SUCCESS)
         }
+        #[cfg(feature = "tools")]
         Command::Sim(arguments) => sim::run_sim(&arguments),
+        #[cfg(feature = "tools")]
         Command::Bench(arguments) => run(Box::pin(bench::run_bench(arguments))),
+        #[cfg(feature = "tools")]
         Command::Load(arguments) => run(Box::pin(load::run_load(arguments))),
+        #[cfg(feature = "tools")]
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();

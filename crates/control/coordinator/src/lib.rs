@@ -89,6 +89,8 @@ pub struct CoordinatorConfig {
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
+    /// [`RulesVersion::LATEST`](sandplane_lifecycle::RulesVersion::LATEST), except in tests of a rolling upgrade.
+    pub supported_rules: sandplane_lifecycle::RulesVersion,
 }
 
 /// A coordinator cannot start.
@@ -206,6 +208,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         async move { controllers::archive::run_archiver(&node, &archived_log, &engine).await }
     });
     futures::join!(
+        controllers::rules::upgrade_rules(&node),
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),
         recovery::run_recovery(&node, &engine),

@@ -10,11 +10,11 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use futures::future::join_all;
 use sandplane_archive::ArchiveEnd;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::ReplicaStatus;
 use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
-use serde::{Deserialize, Serialize};
 
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::collection::GetCollectionProgress;
@@ -23,6 +23,7 @@ use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_chall
 use crate::controllers::recovery::log_check::GetCheckStage;
 use crate::controllers::recovery::store_move::GetStoreAddress;
 use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
+use crate::controllers::rules::GetSupportedRules;
 use crate::controllers::verification::confirmation::ReadSnapshot;
 use crate::history::TimedEvent;
 use crate::hosts::batches::Batch;
@@ -39,11 +40,11 @@ pub(crate) trait PeerQuery: Rpc + 'static {
     fn answer(&self, node: &Node) -> Self::Reply;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct ListEvents(pub(crate) SessionId);
 
 impl Rpc for ListEvents {
-    const PATH: &'static str = "/node/v4/events";
+    const PATH: &'static str = "/node/v5/events";
     type Reply = Vec<TimedEvent>;
 }
 
@@ -54,11 +55,11 @@ impl PeerQuery for ListEvents {
 }
 
 /// Asks for a replica's status and the durations of its recent resumes.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct GetStatus;
 
 impl Rpc for GetStatus {
-    const PATH: &'static str = "/node/v4/status";
+    const PATH: &'static str = "/node/v5/status";
     type Reply = (ReplicaStatus, RecentResumes);
 }
 
@@ -79,6 +80,12 @@ impl PeerQuery for GetStatus {
     }
 }
 
+impl PeerQuery for GetSupportedRules {
+    fn answer(&self, node: &Node) -> u32 {
+        node.config.supported_rules.to_number()
+    }
+}
+
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
@@ -87,6 +94,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
         .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
         .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
+        .route(GetSupportedRules::PATH, post(answer_query::<GetSupportedRules>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))

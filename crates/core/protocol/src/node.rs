@@ -59,6 +59,10 @@ pub enum Fenced {
     #[error("sessions of this host were deleted and removed while it was lost; restart the agent")]
     #[tag(4)]
     MissedRemoval,
+    /// The cluster has switched to rules that the agent does not support, while its host was lost.
+    #[error("the cluster was upgraded while this host was lost; upgrade the agent")]
+    #[tag(5)]
+    UnsupportedRules,
 }
 
 /// Host to coordinator: commits a new incarnation.
@@ -94,6 +98,9 @@ pub struct Register {
     /// Whether the host's disk was full when the agent started.
     #[tag(10)]
     pub is_disk_full: bool,
+    /// The number of the latest rules version that the agent supports.
+    #[tag(11)]
+    pub supported_rules: u32,
 }
 
 /// Reply to [`Register`].

@@ -69,6 +69,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     let url = "http://a".to_owned();
 
     fuzz_message(Register {
+        supported_rules: 5,
         host,
         previous_incarnation: incarnation,
         start_nonce: 8,

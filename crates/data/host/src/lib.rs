@@ -90,6 +90,8 @@ pub struct HostConfig {
     pub cache_purge_interval: Duration,
     /// Open guest requests beyond this many get 429, as do those beyond a quarter of it to one VM.
     pub max_requests: usize,
+    /// [`RulesVersion::LATEST`](sandplane_lifecycle::RulesVersion::LATEST), except in tests of a rolling upgrade.
+    pub supported_rules: sandplane_lifecycle::RulesVersion,
 }
 
 /// The agent cannot continue. Its VMs are kept, and freeze when its lease ends.

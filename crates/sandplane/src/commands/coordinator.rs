@@ -130,6 +130,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         store_address: s3_config.format_address(),
 
         max_requests: arguments.max_requests.min(get_connection_limit()),
+        supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);

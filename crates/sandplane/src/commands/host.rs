@@ -174,6 +174,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         cache_bytes: arguments.cache_size,
         cache_purge_interval: DEFAULT_CACHE_PURGE_INTERVAL,
         max_requests: arguments.max_requests.min(get_connection_limit()),
+        supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
     };
     let process = process.with_store_reload(store.clone()).with_reload(move || {
         let (new_host_tokens, new_metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;

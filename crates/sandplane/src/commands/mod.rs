@@ -1,8 +1,11 @@
 //! One module per subcommand.
 
+#[cfg(feature = "tools")]
 pub(crate) mod bench;
 mod capacity;
+#[cfg(feature = "tools")]
 pub(crate) mod chaos;
+#[cfg(feature = "tools")]
 pub(crate) mod check;
 pub(crate) mod coordinator;
 pub(crate) mod demo;
@@ -12,9 +15,12 @@ pub(crate) mod e2b;
 pub(crate) mod fleet;
 mod history;
 pub(crate) mod host;
+#[cfg(feature = "tools")]
 pub(crate) mod load;
 pub(crate) mod session;
+#[cfg(feature = "tools")]
 pub(crate) mod sim;
+#[cfg(feature = "tools")]
 mod sim_scenario;
 pub(crate) mod store;
 pub(crate) mod template;

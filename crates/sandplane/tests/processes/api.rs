@@ -144,7 +144,7 @@ async fn each_kind_of_route_accepts_only_its_own_token() {
         (coordinator, "POST /node/v5/register", &host_token),
         (coordinator, "POST /node/v5/stream", &host_token),
         (coordinator, "POST /node/v5/forwarded-heartbeat", &node_token),
-        (coordinator, "POST /node/v3/relay-assignments", &node_token),
+        (coordinator, "POST /node/v5/relay-assignments", &node_token),
         (coordinator, "POST /node/v5/applied-epoch", &node_token),
         (host, "POST /node/v5/vms", &host_token),
         (host, "POST /node/v5/probe", &host_token),

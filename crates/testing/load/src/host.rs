@@ -54,6 +54,7 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
         log_position: None,
         listed_vms: Vec::new(),
         is_disk_full: false,
+        supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
     };
     let (token, urls) = (config.node_token.derive_host_token(&id), &config.client.coordinator_urls);
     let registration = register_incarnation(&runtime, token.into(), urls.clone(), request).await;

@@ -60,6 +60,7 @@ impl Fixture {
                 abandoned_timeline: None,
                 store_address: "store".to_owned(),
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
+                supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
             };
             let (runtime, machine) = (process.runtime(), process.machine());
             let (disk, store) = (Arc::new(machine.disk()), store.connect(machine));
@@ -187,6 +188,7 @@ fn small_population_and_cluster_with_a_real_host_are_refused() {
         log_position: None,
         listed_vms: Vec::new(),
         is_disk_full: false,
+        supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
     };
     let token = create_token("node").derive_host_token(&registration.host);
     let rpc = RpcClient::new(fixture.runtime.clone(), token);

@@ -67,6 +67,9 @@ pub struct ClusterConfig {
     pub max_task_delay: Duration,
     /// Share of the `buggify` sites that are enabled.
     pub buggify_probability: f64,
+    /// Simulates a rolling upgrade (R28): the next release is installed on every machine, and these
+    /// nodes run the present one until they restart.
+    pub outdated_nodes: Option<Vec<Node>>,
 }
 
 impl Default for ClusterConfig {
@@ -103,6 +106,7 @@ impl Default for ClusterConfig {
             store: StoreConfig::default(),
             max_task_delay: Duration::ZERO,
             buggify_probability: 0.0,
+            outdated_nodes: None,
         }
     }
 }

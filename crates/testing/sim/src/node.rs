@@ -286,6 +286,7 @@ impl Cluster {
             abandoned_timeline,
             store_address: self.format_store_address(node, node),
             max_requests: settings.max_requests,
+            supported_rules: self.start_release(node),
         };
         let machine = process.machine();
         let (disk, store) = (Arc::new(machine.disk()), self.select_store(node).connect(machine));
@@ -300,6 +301,7 @@ impl Cluster {
 
     async fn run_agent(&self, number: usize, process: &Process) -> Exit {
         let (settings, url) = (self.config(), Node::Host(number).to_url());
+        let supported_rules = self.start_release(Node::Host(number));
         let config = HostConfig {
             id: self.get_host_id(number),
             url: url.clone(),
@@ -316,6 +318,7 @@ impl Cluster {
             cache_bytes: settings.cache_bytes,
             cache_purge_interval: settings.get_cache_purge_interval(),
             max_requests: sandplane_host::DEFAULT_MAX_REQUESTS,
+            supported_rules,
         };
         let driver = self.get_vms(number).create_driver(process.runtime());
         let store = self.select_store(Node::Host(number)).connect(process.machine());
@@ -326,6 +329,9 @@ impl Cluster {
         let is_expected = match error {
             AgentError::Fenced(Fenced::StateRestored) => {
                 self.monitor().state.lock().backup.is_some()
+            }
+            AgentError::Fenced(Fenced::UnsupportedRules) => {
+                self.read_committed_state(|state| state.rules_version() > supported_rules)
             }
             AgentError::Fenced(Fenced::MissedRemoval) => self.read_committed_state(|state| {
                 let host = state.get_host(&self.get_host_id(number));

@@ -181,6 +181,12 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r26_unhealthy_host_is_ineligible", "core/lifecycle/tests/machines/placement.rs"),
     expect_swarm("r26_unhealthy_host_loses_lease", P4, "unexplained_expiry", 100),
     expect_swarm("r27_deferred_drain_never_continues", P4, "drain_not_ended", 2000),
+    expect_swarm(
+        "r28_switch_ignores_silent_replica",
+        Invariant::Consensus,
+        "rules_not_supported",
+        200,
+    ),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),

@@ -26,6 +26,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::EpochAlarm
         | Refusal::LogLost
         | Refusal::UploadAbandoned(_)
+        | Refusal::UnsupportedRules(..)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,

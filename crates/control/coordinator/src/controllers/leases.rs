@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
     AssignmentUpdate, ClusterState, Command, GrantDecision, HostCommand, Instant, LeaseState,
     LeaseTimers, LogIndex, Term,
@@ -12,7 +13,6 @@ use sandplane_protocol::host_stream::{HeartbeatReply, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
-use serde::{Deserialize, Serialize};
 
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
@@ -23,11 +23,14 @@ const MAX_CONCURRENT_PROPOSALS: usize = 256;
 const MAX_BATCHES_PER_INTERVAL: u32 = 128;
 
 /// A host's request for a lease grant.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(crate) struct Heartbeat {
+    #[tag(1, required)]
     pub(crate) sender: HostIdentity,
+    #[tag(2)]
     pub(crate) applied_index: LogIndex,
     /// Time since the host last received a reply.
+    #[tag(3)]
     pub(crate) silence: Duration,
 }
 

@@ -8,5 +8,6 @@ pub(crate) mod collection;
 pub(crate) mod leases;
 pub(crate) mod placement;
 pub(crate) mod recovery;
+pub(crate) mod rules;
 pub(crate) mod verification;
 pub(crate) mod waits;

@@ -57,6 +57,9 @@ pub(crate) fn find_sender<'a>(
     }
     match state.get_host(&sender.host).filter(|host| host.incarnation() >= sender.incarnation) {
         Some(host) if host.incarnation() > sender.incarnation => Err(Fenced::OtherIncarnation),
+        Some(host) if state.check_agent_support(host.id(), host.supported_rules()).is_err() => {
+            Err(Fenced::UnsupportedRules)
+        }
         Some(host) if host.is_fenced() => Err(Fenced::MissedRemoval),
         Some(host) if !state.is_registered_before_log_loss(host) => Ok(host),
         _ => Err(Fenced::StateRestored),

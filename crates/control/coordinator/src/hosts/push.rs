@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use axum::extract::State;
 use futures::future::join_all;
+use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{HostId, LogIndex, Term};
 use sandplane_protocol::host_stream::ReplicaMessage;
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_testpoint::{buggify, record_coverage};
-use serde::{Deserialize, Serialize};
 
 use super::stream::Urgency;
 use crate::node::Node;
@@ -22,11 +22,11 @@ use crate::peers::QUERY_TIMEOUT;
 const RELAY_DELAY: Duration = Duration::from_millis(200);
 
 /// Leader to replica: asks it to push to hosts that do not answer the leader.
-#[derive(Serialize, Deserialize)]
+#[derive(Numbered)]
 pub(super) struct RelayAssignments(Vec<HostId>);
 
 impl Rpc for RelayAssignments {
-    const PATH: &'static str = "/node/v3/relay-assignments";
+    const PATH: &'static str = "/node/v5/relay-assignments";
     type Reply = ();
 }
 

@@ -34,6 +34,8 @@ pub(super) async fn register_host(
         )));
     }
     node.read(|state| get_cluster_id(state).map(drop))?;
+    node.read(|state| state.check_agent_support(&request.host, request.supported_rules))
+        .map_err(|refusal| ErrorCode::InvalidState.with_message(refusal))?;
     let position = request.log_position.as_ref().filter(|it| it.identity.host == request.host);
     // The local state can lack the host's position and its starting VMs.
     if position.is_some() || !node.replica.has_caught_up() {
@@ -63,6 +65,7 @@ pub(super) async fn register_host(
         lease_duration,
         has_unassigned_vms,
         is_disk_full: request.is_disk_full,
+        supported_rules: request.supported_rules,
     };
     // The state below shows the outcome, also of an earlier copy of this request.
     propose_host_command(&node, HostCommand::Register(registration)).await?;

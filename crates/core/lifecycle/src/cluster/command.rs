@@ -126,6 +126,7 @@ impl Command {
                 Ok(())
             }
             Self::UpgradeRules(version) => {
+                transaction.state.check_fleet_support(version)?;
                 transaction.upgrade_rules(version);
                 Ok(())
             }

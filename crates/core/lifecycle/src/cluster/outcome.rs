@@ -172,6 +172,10 @@ pub enum Refusal {
     #[error("the saved snapshot may be damaged, so a rollback must wait for its verification")]
     #[tag(401)]
     AwaitingVerification,
+    /// A host's agent is of an earlier release than the rules need.
+    #[error("the agent of host {0} does not support rules version {1}; upgrade it")]
+    #[tag(105)]
+    UnsupportedRules(HostId, u32),
 }
 
 /// What a command changed, for the replica that applied it.

@@ -6,21 +6,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
-use serde::{Deserialize, Serialize};
 
 use super::transaction::Transaction;
-use super::{ClusterState, Session, SessionSpec};
+use crate::{ClusterState, Host, HostId, LeaseState, Refusal, Session, SessionSpec};
 
 /// A version of the state machine's transitions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Numbered)]
 pub enum RulesVersion {
     /// The rules of every log before its first switch.
     #[default]
-    Version2,
+    #[tag(0)]
+    Version2 = 2,
     /// A deleted session and a failed create keep no metadata, and the last snapshot of a VM that
     /// has exited is recorded even on top of a damaged one. Placement considers the health of hosts,
     /// their templates and their restores in flight.
+    #[tag(1)]
     Version3,
     /// The rules of the first release after 9804ebf.
     ///
@@ -35,18 +37,50 @@ pub enum RulesVersion {
     /// - A rollback gives up a VM only while the saved snapshot is intact.
     /// - A failed restore marks its host only once another host has completed it.
     /// - Retired VMs do not keep a restore from moving, and a resume without a host unpins it.
+    #[tag(2)]
     Version4,
     /// The rules of the first release after e5be025f.
     ///
     /// - Assignments name the archived index for which their effects wait.
     /// - A rollback that gives up a VM makes its host verify the snapshot, and its activation waits for
     ///   a pending verification.
+    #[tag(3)]
     Version5,
+    /// Stands for the next release's version in tests of a rolling upgrade, and has the transitions of
+    /// [`Self::LATEST`]. No release supports it.
+    #[tag(1000)]
+    Successor = 1000,
 }
 
 impl RulesVersion {
-    /// The version that the leader switches to.
+    /// The latest version that this release supports.
     pub const LATEST: Self = Self::Version5;
+    /// The version that every node supports which can connect to this release. The switch to it waits
+    /// for no node.
+    pub const BASELINE: Self = Self::Version5;
+
+    /// Returns the number by which a node reports its support. An earlier release can decode that.
+    pub fn to_number(self) -> u32 {
+        self as u32
+    }
+}
+
+fn check_support(
+    host: &HostId,
+    supported_rules: u32,
+    version: RulesVersion,
+) -> Result<(), Refusal> {
+    if version > RulesVersion::BASELINE && supported_rules < version.to_number() {
+        return Err(Refusal::UnsupportedRules(host.clone(), version.to_number()));
+    }
+    Ok(())
+}
+
+impl Host {
+    /// Returns the number of the latest [`RulesVersion`] that its agent supports.
+    pub fn supported_rules(&self) -> u32 {
+        self.supported_rules
+    }
 }
 
 impl ClusterState {
@@ -58,6 +92,17 @@ impl ClusterState {
     /// Returns whether the next command follows [`RulesVersion::Version5`] or a later version.
     pub fn has_version5_rules(&self) -> bool {
         self.rules_version >= RulesVersion::Version5
+    }
+
+    /// Refuses the agent of `host` if the current rules are newer than its `supported_rules` (R28).
+    pub fn check_agent_support(&self, host: &HostId, supported_rules: u32) -> Result<(), Refusal> {
+        check_support(host, supported_rules, self.rules_version)
+    }
+
+    /// Refuses the switch to `version` unless the agent of every host that is not lost supports it.
+    pub fn check_fleet_support(&self, version: RulesVersion) -> Result<(), Refusal> {
+        let mut hosts = self.hosts().filter(|host| host.lease().state != LeaseState::Lost);
+        hosts.try_for_each(|host| check_support(&host.id, host.supported_rules, version))
     }
 
     fn has_obsolete_metadata(&self, session: &Session) -> bool {

@@ -96,6 +96,7 @@ impl Fixture {
             lease_duration: Timeouts::default().lease_duration,
             has_unassigned_vms: false,
             is_disk_full: false,
+            supported_rules: RulesVersion::LATEST.to_number(),
         }))
     }
 

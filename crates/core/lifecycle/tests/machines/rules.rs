@@ -39,3 +39,20 @@ fn failed_create_keeps_no_metadata() {
     }
     assert!(!is_label_stored(&fixture, "s"));
 }
+
+#[test]
+fn switch_and_registration_are_refused_for_an_outdated_agent() {
+    let (mut fixture, version) = (Fixture::new(), RulesVersion::Successor);
+    let supported_rules = version.to_number();
+    let create_refusal = |host| Err(Refusal::UnsupportedRules(parse_name(host), supported_rules));
+    for host in ["a", "b"] {
+        assert_eq!(fixture.assert_no_effect(Command::UpgradeRules(version)), create_refusal(host));
+        let Command::Host(HostCommand::Register(registration)) = fixture.create_registration(host)
+        else {
+            unreachable!()
+        };
+        fixture.commit(HostCommand::Register(Registration { supported_rules, ..registration }));
+    }
+    fixture.commit(Command::UpgradeRules(version));
+    assert_eq!(fixture.assert_no_effect(fixture.create_registration("a")), create_refusal("a"));
+}

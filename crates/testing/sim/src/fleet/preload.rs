@@ -123,6 +123,7 @@ impl Preloader {
             lease_duration: config.timeouts.lease_duration,
             has_unassigned_vms: false,
             is_disk_full: false,
+            supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
         })))?;
         Ok(preloader)
     }

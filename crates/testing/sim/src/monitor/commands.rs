@@ -71,6 +71,7 @@ impl Monitor {
         for id in &effect.sessions {
             self.report_result(Some(id), state.check_shown_snapshot(id));
         }
+        self.report_result(None, state.releases.check_command(&previous_state, &state.committed));
         let host_result = match &host_command {
             Some(command) => self.check_host_command(state, &previous_state, command, &outcome),
             None => (effect.sessions.iter())

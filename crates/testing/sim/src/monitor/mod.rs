@@ -14,6 +14,7 @@ mod objects;
 mod paging;
 mod preloaded;
 mod recovery;
+mod releases;
 mod restore;
 mod resumes;
 mod truth;
@@ -101,6 +102,7 @@ pub(crate) struct MonitorState {
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     /// By the number of the host.
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
+    releases: releases::Releases,
     served_bindings: bindings::ServedBindings,
     completed_resumes: resumes::CompletedResumes,
     preloaded: preloaded::PreloadedSnapshots,

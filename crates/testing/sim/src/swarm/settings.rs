@@ -19,6 +19,8 @@ use super::faults::generate_faults;
 use crate::{ClusterConfig, Node};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
+/// The stream of random numbers for a rolling upgrade.
+const UPGRADE_STREAM: u64 = 28_000;
 /// Clock rate error in the runs that break the drift bound.
 const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
 
@@ -50,6 +52,7 @@ impl Plan {
         let dead_host_count =
             if rng.random_bool(0.2) { rng.random_range(0..host_count) } else { 0 };
         let mut cluster = generate_cluster(rng, host_count);
+        cluster.outdated_nodes = generate_outdated_nodes(seed, &cluster);
         let load = generate_load(rng, seed, cluster.timeouts.idle_timeout);
         // The surviving hosts have room for every session, and for one rollback.
         let max_vms =
@@ -134,6 +137,18 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
         config.clock_drifts_ppm.insert(node, drift);
     }
     config
+}
+
+/// Draws from its own stream, so that the other settings of `seed` do not depend on it.
+fn generate_outdated_nodes(seed: u64, config: &ClusterConfig) -> Option<Vec<Node>> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(UPGRADE_STREAM);
+    let replicas = (1..=config.replica_count).map(Node::Replica);
+    let nodes = replicas.chain((1..=config.host_count).map(Node::Host));
+    // It delays the switch until the faults begin, when every host has registered.
+    let outdated_replica = Node::Replica(rng.random_range(1..=config.replica_count));
+    rng.random_bool(0.25)
+        .then(|| nodes.filter(|&node| node == outdated_replica || rng.random_bool(0.2)).collect())
 }
 
 fn generate_tuning(rng: &mut ChaCha8Rng) -> Tuning {

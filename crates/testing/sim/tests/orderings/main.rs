@@ -19,5 +19,6 @@ mod refusals;
 mod restarts;
 mod saving;
 mod script;
+mod upgrades;
 mod uploads;
 mod wrong_store;

@@ -194,4 +194,7 @@ pub struct Registration {
     /// Whether the host's health starts as `disk_full`.
     #[tag(9)]
     pub is_disk_full: bool,
+    /// The number of the latest rules version that the agent supports.
+    #[tag(10)]
+    pub supported_rules: u32,
 }

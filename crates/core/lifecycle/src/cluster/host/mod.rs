@@ -132,6 +132,9 @@ pub struct Host {
     /// See [`Self::get_leased_since`].
     #[tag(24)]
     pub(crate) leased_since: LogIndex,
+    /// The number of the latest rules version that the agent supports.
+    #[tag(25)]
+    pub(crate) supported_rules: u32,
 }
 
 impl Host {

@@ -27,7 +27,9 @@ impl Transaction<'_> {
             lease_duration,
             has_unassigned_vms,
             is_disk_full,
+            supported_rules,
         } = registration;
+        self.state.check_agent_support(&id, supported_rules)?;
         let previous = self.state.get_host(&id);
         if previous.is_some_and(|host| host.start_nonce == start_nonce) {
             return Ok(());
@@ -44,6 +46,7 @@ impl Transaction<'_> {
         };
         let mut host = Host {
             url: url.into(),
+            supported_rules,
             platform,
             incarnation,
             start_nonce,
@@ -217,6 +220,8 @@ impl Transaction<'_> {
 
     /// The host's unreachable VMs stay frozen until it reports each as present.
     pub(crate) fn renew_lease(&mut self, id: &LeaseId) -> Result<(), Refusal> {
+        let supported_rules = self.state.require_host(&id.host)?.supported_rules;
+        self.state.check_agent_support(&id.host, supported_rules)?;
         self.state.require_host(&id.host)?.check_incarnation(id.incarnation)?;
         let lease = self.require_lease_generation(id)?;
         let lease = Lease { state: LeaseState::Live, generation: lease.generation.next(), ..lease };
