@@ -138,7 +138,8 @@ impl<M: StateMachine> Node<M> {
                          have written it"
                     ))
                 })?;
-                results.push((*id, state.machine.apply(Term(term), LogIndex(index), command)));
+                let index = LogIndex(index + state.machine.get_index_offset());
+                results.push((*id, state.machine.apply(Term(term), index, command)));
             }
             state.position = Some(position);
         }

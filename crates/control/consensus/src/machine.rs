@@ -29,6 +29,12 @@ pub trait StateMachine:
         command: Self::Command,
     ) -> (Self::Output, Self::Effect);
 
+    /// Returns the amount by which every [`LogIndex`] in this crate's interface exceeds the index of its
+    /// Raft entry. A command may raise it, so that a state from another log keeps rising indexes.
+    fn get_index_offset(&self) -> u64 {
+        0
+    }
+
     /// Decodes the command of a log entry, which an earlier release may have written.
     fn decode_command(bytes: &[u8]) -> Result<Self::Command, DecodeError> {
         sandplane_encoding::decode(bytes)

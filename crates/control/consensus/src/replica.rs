@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use axum::Router;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::BoxStream;
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -13,6 +14,7 @@ use sandplane_runtime::{Disk, Runtime};
 
 use crate::applier::AppliedState;
 use crate::executor::{call_in_scope, run_in_scope};
+use crate::image::encode_blocks;
 use crate::node::{Node, StopReason};
 use crate::types::Position;
 use crate::{
@@ -103,7 +105,11 @@ impl<M: StateMachine> Replica<M> {
     pub fn clone_state(&self) -> Backup<M> {
         let AppliedState { position, machine, .. } = self.node.state.read().clone();
         let Position { term, index } = position.unwrap_or_default();
-        Backup { term: Term(term), index: LogIndex(index), state: machine }
+        Backup {
+            term: Term(term),
+            index: LogIndex(index + machine.get_index_offset()),
+            state: machine,
+        }
     }
 
     /// Returns the encoding of `backup` in blocks, so that it is never in memory as a whole.
@@ -114,6 +120,15 @@ impl<M: StateMachine> Replica<M> {
         )
     }
 
+    /// Like [`Self::encode_backup`], for the bare encoding of `state`.
+    pub fn encode_state(&self, state: impl StateMachine) -> BoxStream<'static, Bytes> {
+        let (runtime, length) =
+            (self.node.runtime.clone(), self.node.snapshots.estimate_encoded_length());
+        encode_blocks(runtime, Box::new(state.encode_in_parts()), length)
+            .map(|block| block.data)
+            .boxed()
+    }
+
     /// Returns the applied commands after `index`, up to the one with which they reach `max_bytes`.
     /// Returns `None` if a snapshot has replaced an entry after `index`.
     pub fn read_commands_after(
@@ -122,17 +137,22 @@ impl<M: StateMachine> Replica<M> {
         max_bytes: usize,
     ) -> Option<Vec<CommittedCommand>> {
         let applied = self.node.applied_position.get().unwrap_or_default();
-        self.node.log.read_commands(index.0, applied, max_bytes)
+        let offset = self.read(M::get_index_offset);
+        let mut commands =
+            self.node.log.read_commands(index.0.checked_sub(offset)?, applied, max_bytes)?;
+        commands.iter_mut().for_each(|command| command.index.0 += offset);
+        Some(commands)
     }
 
     /// Returns the id of the last command up to the applied `index`, if the log retains that command.
     pub fn find_last_command_id(&self, index: LogIndex) -> Option<CommandId> {
-        self.node.log.find_last_command_id(index.0, self.node.applied_position.get()?)
+        let index = index.0.checked_sub(self.read(M::get_index_offset))?;
+        self.node.log.find_last_command_id(index, self.node.applied_position.get()?)
     }
 
     /// Waits until the local state includes the entry at `index`.
     pub async fn wait_until_applied(&self, index: LogIndex) {
-        self.node.wait_until_applied(index.0).await;
+        self.node.wait_until_applied(index.0.saturating_sub(self.read(M::get_index_offset))).await;
     }
 
     /// Stops the replica, so that [`Self::wait_for_failure`] reports `cause`.
@@ -172,11 +192,11 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns the replica's term and log indexes.
     pub fn get_status(&self) -> ReplicaStatus {
-        let node = &self.node;
+        let (node, offset) = (&self.node, self.read(M::get_index_offset));
         ReplicaStatus {
             term: Term(node.log.get_term()),
-            last_index: LogIndex(node.log.get_last_position().unwrap_or_default().index),
-            applied_index: LogIndex(node.applied_position.get().unwrap_or_default().index),
+            last_index: LogIndex(node.log.get_last_position().unwrap_or_default().index + offset),
+            applied_index: LogIndex(node.applied_position.get().unwrap_or_default().index + offset),
         }
     }
 

@@ -1,9 +1,7 @@
 //! What the other controllers must ask before they trust the log or the object store.
 
-use std::collections::BTreeSet;
-
 use futures::future::BoxFuture;
-use sandplane_lifecycle::{ClusterState, HostId, LogIndex, StoreId};
+use sandplane_lifecycle::{ClusterState, LogIndex, StoreId};
 use sandplane_protocol::ApiError;
 use sandplane_protocol::node::HostIdentity;
 
@@ -19,12 +17,6 @@ pub(crate) trait RecoveryGate: Sync {
 
     /// Returns whether no lost command can have activated a starting VM.
     fn may_replace_starting_vms(&self) -> bool;
-
-    /// Returns whether a command that replaces the starting VMs of `host` must wait.
-    fn has_unchecked_restore(&self, host: &HostId) -> bool;
-
-    /// Returns the hosts whose next agent cannot register yet.
-    fn list_blocked_hosts(&self) -> BTreeSet<HostId>;
 
     /// Returns whether the log has every command that this cluster has ever acknowledged.
     fn has_whole_log(&self) -> bool;

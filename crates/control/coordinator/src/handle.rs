@@ -16,6 +16,7 @@ use sandplane_runtime::{Disk, Runtime};
 use crate::CoordinatorConfig;
 use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
+use crate::log_comparison::LogComparison;
 use crate::state_machine::ReplicatedState;
 
 /// A request's wait for the archived log fails after this long without a new segment.
@@ -30,6 +31,7 @@ pub(crate) struct ClusterHandle {
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) changes: Arc<Changes>,
     pub(crate) archive: ArchiveProgress,
+    pub(crate) log_comparison: LogComparison,
 }
 
 impl ClusterHandle {
@@ -44,7 +46,14 @@ impl ClusterHandle {
         let replica_config =
             ReplicaConfig { backup: config.replica.backup.take(), ..config.replica.clone() };
         let replica = Replica::start(replica_config, runtime.clone(), disk, on_apply).await?;
-        Ok(Self { config, runtime, replica, changes, archive: ArchiveProgress::default() })
+        Ok(Self {
+            config,
+            runtime,
+            replica,
+            changes,
+            archive: ArchiveProgress::default(),
+            log_comparison: LogComparison::default(),
+        })
     }
 
     /// Returns whether this replica believes that it leads.
@@ -113,6 +122,7 @@ impl ClusterHandle {
         archive_timeout: Duration,
         before_wait: impl FnOnce(),
     ) -> Result<Outcome, ApiError> {
+        self.wait_for_comparison(&command).await?;
         let delays_reply = command.get_archive_wait().delays_reply;
         // A recovery archives its result before the cluster serves.
         let is_archiving =

@@ -14,6 +14,7 @@ mod handle;
 mod history;
 mod hosts;
 mod initialization;
+mod log_comparison;
 mod metrics;
 mod node;
 mod peers;
@@ -34,8 +35,8 @@ use sandplane_protocol::server::finish_router;
 use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
-pub use crate::controllers::recovery::decode_backup;
-use crate::controllers::recovery::{log_check, record_hints, store_binding, store_records};
+pub use crate::controllers::recovery::{RecoveryOptions, create_empty_backup, decode_backup};
+use crate::controllers::recovery::{joint_restart, record_hints, store_binding};
 use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
 pub use crate::node::ReturnedBinding;
@@ -86,6 +87,8 @@ pub struct CoordinatorConfig {
     /// on if the replicas' disks can be reverted together, as by a hypervisor. The leader's value applies.
     /// See `journal/archive-waits.md`.
     pub awaits_activations: bool,
+    /// The operator's statements about a recovery.
+    pub recovery: RecoveryOptions,
     /// Limit on API requests that wait for a host. Each class of open API requests is limited to a
     /// fraction of it. Requests of hosts and replicas do not count.
     pub max_requests: usize,
@@ -125,9 +128,11 @@ impl Coordinator {
         config.timeouts.validate()?;
         config.api_tokens.check_distinct(&config.replica.node_tokens)?;
         let node = Arc::new(Node::start(config, runtime.clone(), disk).await?);
-        let lease_node = node.clone();
+        let (lease_node, comparison_node) = (node.clone(), node.clone());
         let tasks = vec![
             runtime.spawn(async move { lease_node.get_lease_controller().expire_leases().await }),
+            runtime
+                .spawn(async move { joint_restart::run_log_comparisons(&comparison_node).await }),
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(hosts::push::push_assignments(node.clone())),
@@ -212,13 +217,11 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),
         recovery::run_recovery(&node, &engine),
-        log_check::run_log_check(&node, &engine),
         verifier.verify_pending_snapshots(),
         verifier.verify_reported_templates(),
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
         collection::run_collector(&node, &engine),
-        store_records::write_missing_records(&node, &engine),
         record_hints::retry_record_hints(&node),
         controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),

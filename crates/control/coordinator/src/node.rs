@@ -17,7 +17,7 @@ use crate::api::admission::Admission;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::leases::{LeaseController, Leases};
 use crate::controllers::placement::relay::RelayedStreams;
-use crate::controllers::recovery::{RecoveryState, mark_backup_restored};
+use crate::controllers::recovery::{RecoveryState, mark_backup_for_recovery};
 use crate::controllers::verification::confirmation::PeerReader;
 use crate::handle::ClusterHandle;
 use crate::hosts::HostStreams;
@@ -49,7 +49,7 @@ impl Node {
         runtime: Runtime,
         disk: Arc<dyn Disk>,
     ) -> Result<Self, StartError> {
-        let backup = config.replica.backup.take().map(mark_backup_restored).transpose();
+        let backup = config.replica.backup.take().map(mark_backup_for_recovery).transpose();
         config.replica.backup = backup.map_err(StartError::Backup)?;
         Ok(Self {
             admission: Admission::new(&config),

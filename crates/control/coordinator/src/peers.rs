@@ -20,7 +20,7 @@ use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
-use crate::controllers::recovery::log_check::GetCheckStage;
+use crate::controllers::recovery::joint_restart::GetComparisonStage;
 use crate::controllers::recovery::store_move::GetStoreAddress;
 use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
 use crate::controllers::rules::GetSupportedRules;
@@ -92,8 +92,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
-        .route(GetCheckStage::PATH, post(answer_query::<GetCheckStage>))
         .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
+        .route(GetComparisonStage::PATH, post(answer_query::<GetComparisonStage>))
         .route(GetSupportedRules::PATH, post(answer_query::<GetSupportedRules>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))

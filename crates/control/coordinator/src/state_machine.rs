@@ -21,16 +21,25 @@ pub struct AppliedCommand {
 
 /// Connects the pure state machine to the consensus library.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ReplicatedState(pub(crate) ClusterState);
+pub(crate) struct ReplicatedState<const IS_LIVE: bool = true>(pub(crate) ClusterState);
 
-impl StateMachine for ReplicatedState {
+/// A state to which a recovery applies archived commands, which are no events for the simulator.
+pub(crate) type ArchivedState = ReplicatedState<false>;
+
+impl<const IS_LIVE: bool> StateMachine for ReplicatedState<IS_LIVE> {
     type Command = Command;
     type Output = Outcome;
     type Effect = Effect;
 
     fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> (Outcome, Effect) {
-        publish_event(|| AppliedCommand { term, index, command: command.clone() });
+        if IS_LIVE {
+            publish_event(|| AppliedCommand { term, index, command: command.clone() });
+        }
         self.0.apply(term, index, command)
+    }
+
+    fn get_index_offset(&self) -> u64 {
+        self.0.get_index_offset()
     }
 
     fn decode_command(bytes: &[u8]) -> Result<Command, sandplane_encoding::DecodeError> {

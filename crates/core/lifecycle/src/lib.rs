@@ -32,10 +32,10 @@ pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
     Command, Effect, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand,
     InvalidTimelineId, Lease, LeaseId, LeaseState, NewSession, Outcome, PlacementCommand,
-    RecordHint, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal, Registration, ResumeFence,
-    ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, SearchResult, Session,
-    SessionCommand, SessionEvent, SessionSpec, StartFailure, StoreCommand, StoreId, Template,
-    TemplateDamage, VmInventory,
+    RecordHint, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal, Registration, ReplayStep,
+    ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, SearchResult,
+    Session, SessionCommand, SessionEvent, SessionSpec, StartFailure, StoreCommand, StoreId,
+    Template, TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

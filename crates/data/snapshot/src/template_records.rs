@@ -6,24 +6,11 @@ use std::collections::BTreeMap;
 use sandplane_lifecycle::{Template, TemplateName};
 use sandplane_runtime::StoreError;
 
-use crate::format::{decode_template_record, encode_template_record};
+use crate::format::decode_template_record;
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
 impl SnapshotEngine {
-    /// Records that the cluster with `counter_floor` has registered `template`.
-    pub async fn write_template_record(
-        &self,
-        template: &Template,
-        counter_floor: u64,
-    ) -> Result<(), StallError> {
-        let prefix = self.shared.keys.format_template_record_prefix();
-        let key = format!("{prefix}{}@{counter_floor}", template.name);
-        Operation::new(&self.shared)
-            .put_in_cluster_store(&key, &encode_template_record(template))
-            .await
-    }
-
     /// Returns the recorded templates whose names satisfy `is_needed`. Of one name's records that with the
     /// highest floor counts, since the others were never acknowledged. A damaged record is skipped.
     pub async fn read_template_records(

@@ -14,8 +14,9 @@ use sandplane_client::parse_base_url;
 use sandplane_consensus::{ReplicaConfig, Tuning};
 use sandplane_coordinator::{
     Coordinator, CoordinatorConfig, DEFAULT_DELETED_RETENTION, DEFAULT_MAX_REQUESTS,
-    DEFAULT_SWEEP_INTERVAL,
+    DEFAULT_SWEEP_INTERVAL, RecoveryOptions, create_empty_backup,
 };
+use sandplane_lifecycle::ClusterId;
 use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit};
 
 use crate::arguments::{S3Arguments, TimeoutArguments, format_duration, parse_positive_duration};
@@ -59,10 +60,21 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_MAX_REQUESTS", value_name = "N", default_value_t = DEFAULT_MAX_REQUESTS,
         value_parser = RangedU64ValueParser::<usize>::new().range(1..=DEFAULT_MAX_REQUESTS as u64))]
     max_requests: usize,
-    /// Start from this file of `fleet backup`. Every replica needs the same file and an empty
-    /// --data-dir; it is ignored once any replica holds data
+    /// Recover the cluster of this file of `fleet backup`. Every replica needs the same file and an
+    /// empty --data-dir; it is ignored once any replica holds data
     #[arg(long, env = "SANDPLANE_RESTORE", value_name = "FILE")]
     restore: Option<PathBuf>,
+    /// Like --restore, without a file: recover the cluster with this id from its archived log
+    #[arg(long, env = "SANDPLANE_RESTORE_CLUSTER", value_name = "ID", conflicts_with_all = ["restore", "restore_without_archive"])]
+    restore_cluster: Option<ClusterId>,
+    /// If the bucket has no usable archived log, rebuild the sessions from the backup and the stored
+    /// snapshots. Every session then requires a rollback
+    #[arg(long, env = "SANDPLANE_RESTORE_WITHOUT_ARCHIVE")]
+    restore_without_archive: bool,
+    /// State that the recovered cluster's former replicas cannot return; a store that ignores
+    /// If-None-Match needs it
+    #[arg(long, env = "SANDPLANE_FORMER_REPLICAS_STOPPED")]
+    former_replicas_stopped: bool,
     /// Comma-separated ids of replicas that are gone for good, so that this one starts without
     /// them. Unsafe if this replica's --data-dir was emptied or rolled back
     #[arg(long, env = "SANDPLANE_LOST_PEERS", value_name = "IDS", value_delimiter = ',')]
@@ -128,17 +140,22 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         awaits_activations: arguments.archive_activations,
         abandoned_timeline: arguments.abandon_timeline,
         store_address: s3_config.format_address(),
-
+        recovery: RecoveryOptions {
+            allows_import: arguments.restore_without_archive,
+            are_former_replicas_stopped: arguments.former_replicas_stopped,
+        },
         max_requests: arguments.max_requests.min(get_connection_limit()),
         supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
-    match &arguments.restore {
-        Some(_) if sandplane_consensus::has_stored_state(&*disk).await? => {
+    match (&arguments.restore, arguments.restore_cluster) {
+        (None, None) => {}
+        _ if sandplane_consensus::has_stored_state(&*disk).await? => {
             tracing::warn!("ignoring --restore, because --data-dir holds data");
         }
-        path => config.replica.backup = path.as_deref().map(read_backup).transpose()?,
+        (Some(path), _) => config.replica.backup = Some(read_backup(path)?),
+        (None, Some(cluster)) => config.replica.backup = Some(create_empty_backup(cluster)),
     }
     let process = NodeProcess::bind(
         arguments.listen,

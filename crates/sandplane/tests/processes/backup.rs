@@ -1,4 +1,4 @@
-//! Restoring a stale backup, and the epoch alarm.
+//! Recovering from the loss or the rollback of all replicas.
 
 use std::fs;
 
@@ -22,12 +22,20 @@ async fn start_cluster() -> TestCluster {
 /// Replaces the state of all replicas with `backup.bin`, and waits for the end of the recovery.
 async fn restore_backup(cluster: &TestCluster, running_hosts: &[&str]) {
     let file = cluster.get_directory().join("backup.bin");
+    replace_replicas(cluster, "restore", file.to_str().unwrap()).await;
+    finish_recovery(cluster, running_hosts).await;
+}
+
+async fn replace_replicas(cluster: &TestCluster, setting: &str, value: &str) {
     for id in REPLICA_IDS {
         cluster.kill_node(id).await.unwrap();
         fs::remove_dir_all(cluster.get_node(id).unwrap().data_dir).unwrap();
-        cluster.set_node_setting(id, "restore", file.to_str().unwrap());
+        cluster.set_node_setting(id, setting, value);
     }
     REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
+}
+
+async fn finish_recovery(cluster: &TestCluster, running_hosts: &[&str]) {
     restart_fenced_hosts(cluster, running_hosts).await;
     for id in REPLICA_IDS {
         cluster.wait_for_node(id).await.unwrap();
@@ -52,6 +60,16 @@ async fn verify_recovered_session(sandbox: &mut Sandbox) {
     sandbox.accept_rollback().await;
     assert!(sandbox.session.epoch.0 > previous.epoch.0 + 1000 && sandbox.session.epoch.0 < 1 << 53);
     assert!(sandbox.session.rollback_count > previous.rollback_count);
+    sandbox.verify().await;
+}
+
+/// Checks that a session continues without consent and without loss, and that its former binding is refused.
+async fn verify_current_session(sandbox: &mut Sandbox) {
+    let previous = sandbox.session.clone();
+    assert!(sandbox.open_bound_guest().get_status().await.is_err());
+    sandbox.resume(None).await;
+    assert!(sandbox.session.epoch.0 > previous.epoch.0 + 1000 && sandbox.session.epoch.0 < 1 << 53);
+    assert_eq!(sandbox.session.rollback_count, previous.rollback_count);
     sandbox.verify().await;
 }
 
@@ -104,7 +122,8 @@ async fn stale_backup_recovers_every_write_that_reached_the_store_or_a_vm() {
         restore_backup(&cluster, &["host-1", "host-2"]).await;
         assert_eq!(deleted.fetch_session().await.dead_reason, Some(DeadReason::Deleted));
         for sandbox in &mut sandboxes {
-            verify_recovered_session(sandbox).await;
+            verify_current_session(sandbox).await;
+            sandbox.checkpoint().await;
             sandbox.write(Device::Memory, round, 5000).await;
         }
         assert_eq!(cluster.run_cli("fleet verify --json").expect_json()["snapshot_count"], 7);
@@ -114,7 +133,7 @@ async fn stale_backup_recovers_every_write_that_reached_the_store_or_a_vm() {
 #[tokio::test]
 async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until_then() {
     let cluster = start_cluster().await;
-    cluster.run_cli("fleet backup backup.bin").expect_text();
+    let cluster_id = cluster.client.get_cluster().await.unwrap().id;
     let mut rolled_back = Sandbox::create(&cluster.client, "rolled-back").await;
     let silent_host = rolled_back.get_host();
     let mut waiting = Sandbox::create(&cluster.client, "waiting").await;
@@ -126,7 +145,14 @@ async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until
     rolled_back.write(Device::Disk, 0, 100).await;
 
     cluster.pause_node(silent_host.as_str()).unwrap();
-    restore_backup(&cluster, &[cluster.get_other_host(&silent_host).as_str()]).await;
+    replace_replicas(&cluster, "restore-cluster", cluster_id.as_str()).await;
+    wait_until("`fleet status` names the silent host", async || {
+        let output = cluster.run_cli("fleet status --json").stdout;
+        String::from_utf8_lossy(&output).contains(&format!("{silent_host} (incarnation 1)"))
+    })
+    .await;
+    cluster.run_cli(&format!("fleet confirm-lost {silent_host} --incarnation 1")).expect_text();
+    finish_recovery(&cluster, &[cluster.get_other_host(&silent_host).as_str()]).await;
     saved.set_client(&cluster.client);
     saved.accept_rollback().await;
     saved.verify().await;
@@ -144,7 +170,7 @@ async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until
 }
 
 #[tokio::test]
-async fn rollback_of_all_replicas_raises_epoch_alarms_that_a_restore_resolves() {
+async fn rollback_of_all_replicas_is_recovered_without_an_operator() {
     let cluster =
         TestCluster::start_with(|it| (it.host_count, it.timeouts.lease_duration) = (1, 4 * SECOND))
             .await;
@@ -169,27 +195,13 @@ async fn rollback_of_all_replicas_raises_epoch_alarms_that_a_restore_resolves() 
         fs::rename(get_paths(id).0, get_paths(id).1).unwrap();
     }
     REPLICA_IDS.into_iter().for_each(|id| cluster.restart_node(id).unwrap());
-    restart_fenced_hosts(&cluster, &["host-1"]).await;
-    cluster.wait_for_node("1").await.unwrap();
-    wait_until("both alarms are counted", async || {
-        cluster.read_metric("1", "epoch_alarms").await == 2
-    })
-    .await;
-    assert!(cluster.read_log("1").contains("epoch alarm"));
-    assert_eq!(cluster.read_metric("1", "log_is_lost").await, 1);
-    let result = cluster.client.resume_session(&resumed.id, &Default::default()).await;
-    assert_refused(result, ErrorCode::InvalidState);
-    let result = cluster.client.create_session(&CreateSession::new("new".parse().unwrap())).await;
-    assert_refused(result, ErrorCode::InvalidState);
-    let report = cluster.run_cli("fleet verify --json");
-    assert!(String::from_utf8_lossy(&report.stdout).contains("epoch_alarm"));
+    finish_recovery(&cluster, &["host-1"]).await;
+    assert!(REPLICA_IDS.iter().any(|id| cluster.read_log(id).contains("lost committed commands")));
     assert_eq!(cluster.list_vm_pids(&resumed.get_host()).len(), 2);
-
-    cluster.run_cli("fleet backup backup.bin").expect_text();
-    restore_backup(&cluster, &["host-1"]).await;
+    assert_eq!(cluster.read_metric("1", "log_is_lost").await, 0);
     assert_eq!(cluster.read_metric("1", "epoch_alarms").await, 0);
-    verify_recovered_session(&mut resumed).await;
-    verify_recovered_session(&mut created).await;
+    verify_current_session(&mut resumed).await;
+    verify_current_session(&mut created).await;
 }
 
 #[tokio::test]
@@ -255,7 +267,7 @@ async fn shutdown_continues_after_a_restore_has_fenced_the_agent() {
     wait_until("the agent has exited", restart_agent).await;
     assert!(has_logged("all VMs are saved").await);
     sandbox.wait_for_state(SessionState::Idle).await;
-    sandbox.accept_rollback().await;
+    sandbox.resume(None).await;
     sandbox.verify().await;
 }
 

@@ -50,6 +50,7 @@ impl Fixture {
             let process = simulation.start_process(&format!("c{id}"));
             let peers = (1..).zip(urls.clone()).collect();
             let config = CoordinatorConfig {
+                recovery: Default::default(),
                 replica: ReplicaConfig::new(id, peers, create_token("node")),
                 api_tokens: ApiTokens::new(create_token("api")),
                 timeouts: Default::default(),

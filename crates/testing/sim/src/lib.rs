@@ -24,6 +24,7 @@ mod node;
 mod obstacles;
 mod operator;
 mod planted_bugs;
+mod recovery;
 mod report;
 mod settling;
 mod shrink;

@@ -129,16 +129,6 @@ impl Cluster {
         }
     }
 
-    /// Kills all replicas, erases their disks and starts them from `backup`.
-    pub fn restore_backup(&self, backup: bytes::Bytes) {
-        for node in self.list_replicas() {
-            self.cut_power(node);
-            self.get_machine(node).disk().erase();
-        }
-        self.monitor().restore_backup(backup);
-        self.list_replicas().for_each(|node| self.start_node(node));
-    }
-
     /// Pauses or resumes a replica or host agent, and separately a host's VMs.
     pub fn set_paused(&self, node: Node, is_paused: bool, are_vms_paused: bool) {
         let node = self.resolve_node(node);
@@ -285,6 +275,7 @@ impl Cluster {
             awaits_activations: settings.awaits_activations,
             abandoned_timeline,
             store_address: self.format_store_address(node, node),
+            recovery: self.monitor().state.lock().recovery_options,
             max_requests: settings.max_requests,
             supported_rules: self.start_release(node),
         };

@@ -1,6 +1,7 @@
 //! Templates, and the state of the cluster and of this replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -15,13 +16,15 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
 use super::conversions::to_api_error;
-use crate::controllers::recovery::store_records::check_upload_after_restore;
-use crate::controllers::recovery::store_records::{TEMPLATE_STEP_TIMEOUT, write_template_record};
 use crate::controllers::recovery::store_witnesses::check_replica_store;
 use crate::controllers::recovery::wait_for_engine;
 use crate::handle::get_cluster_id;
 use crate::metrics::collect_metrics;
 use crate::node::Node;
+
+/// Limits the lookup of a new template's manifest. It sends up to five sequential requests, and a retry
+/// repeats all of them, so a store that needs longer than this registers no template.
+const TEMPLATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// List all templates.
 #[utoipa::path(
@@ -67,11 +70,9 @@ pub(super) async fn add_template(
             manifest: ManifestDigest::new(request.manifest_length, hash),
         },
     };
-    check_upload_after_restore(&node, &request.name, request.upload_id).await?;
     check_upload_is_stored(&node, &template).await?;
     let accepted =
-        node.propose(CatalogCommand::AddTemplate(template.clone())).await?.map_err(to_api_error)?;
-    write_template_record(&node, &template).await?;
+        node.propose(CatalogCommand::AddTemplate(template)).await?.map_err(to_api_error)?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }
 
@@ -92,7 +93,12 @@ async fn check_upload_is_stored(node: &Node, template: &Template) -> Result<(), 
         check_replica_store(node, engine).await.map_err(|it| to_error(&it))?;
         Ok::<_, ApiError>(engine.wait_for_manifest_lookup(&template.snapshot).await)
     };
-    if node.runtime.timeout(TEMPLATE_STEP_TIMEOUT, look_up).await.map_err(|it| to_error(&it))?? {
+    if node
+        .runtime
+        .timeout(TEMPLATE_LOOKUP_TIMEOUT, look_up)
+        .await
+        .map_err(|it| to_error(&it))??
+    {
         return Ok(());
     }
     Err(ErrorCode::InvalidState.with_message(format_args!(

@@ -32,6 +32,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
         Refusal::AwaitingDrain
         | Refusal::AwaitingVm(_)
+        | Refusal::AwaitingFormerLeases
         | Refusal::AwaitingVerification
         | Refusal::Recovering => ErrorCode::Unavailable,
     };

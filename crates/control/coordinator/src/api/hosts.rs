@@ -12,7 +12,6 @@ use sandplane_protocol::{ApiError, api};
 
 use super::commit;
 use super::conversions::{to_api_error, to_api_host};
-use crate::controllers::recovery::log_check::check_before_drain;
 use crate::node::Node;
 
 type HostResponse = Result<(StatusCode, Json<api::Host>), ApiError>;
@@ -50,7 +49,6 @@ pub(super) async fn drain_host(
             is_draining: true,
         }),
     };
-    check_before_drain(&node, &id).await?;
     update_host(&node, &id, command, StatusCode::ACCEPTED).await
 }
 

@@ -82,8 +82,7 @@ pub(super) async fn get_overview(
     let overview = Overview {
         problems: Vec::new(),
         is_stale: !node.can_commit(),
-        // A backup keeps the mark until its recovery removes it.
-        is_log_lost: cluster.is_log_lost() && cluster.recovery_phase().is_none(),
+        is_log_lost: cluster.is_log_lost(),
         is_recovering: cluster.recovery_phase().is_some(),
         deleted_count: cluster.count_deleted_sessions() as u64,
         rollback_required_count: cluster.count_rollback_required_sessions() as u64,
@@ -93,7 +92,7 @@ pub(super) async fn get_overview(
         replicas,
         resumes: compute_percentiles(durations),
     };
-    Ok(Json(Overview { problems: list_problems(&overview), ..overview }))
+    Ok(Json(Overview { problems: list_problems(&overview, &cluster), ..overview }))
 }
 
 fn compute_percentiles(mut durations: Vec<Duration>) -> Option<ResumePercentiles> {

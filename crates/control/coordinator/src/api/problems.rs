@@ -1,16 +1,24 @@
 //! What is wrong with the cluster. `fleet status` and the dashboard only show this list.
 
-use sandplane_lifecycle::{HostHealth, HostState};
+use sandplane_lifecycle::{ClusterState, HostHealth, HostState, RecoveryPhase};
 use sandplane_protocol::api::Host;
 use sandplane_protocol::inspection::{Overview, Problem, ReplicaStatus, Severity};
 
 const MAX_NAMED_HOST_COUNT: usize = 5;
 const MAX_ARCHIVE_LAG_MILLIS: u64 = 30_000;
 
-/// Returns the problems that the other fields of `overview` show, errors first.
-pub(super) fn list_problems(overview: &Overview) -> Vec<Problem> {
+/// Returns the problems that the other fields of `overview` and `state` show, errors first.
+pub(super) fn list_problems(overview: &Overview, state: &ClusterState) -> Vec<Problem> {
     let mut problems = list_cluster_problems(overview);
-    problems.extend(list_host_problems(&overview.hosts));
+    match state.recovery_phase() {
+        Some(phase) => problems.push(describe_recovery(phase, state.get_recovery_wait_cause())),
+        None => problems.extend(list_host_problems(&overview.hosts)),
+    }
+    if let Some(duration) = state.get_former_lease_duration().filter(|_| !overview.is_recovering) {
+        let message =
+            format!("the recovery has finished; rollbacks get 503 for about {duration:?} after it");
+        problems.push(Problem::warning("rollbacks_delayed", message));
+    }
     problems.sort_by_key(|problem| problem.severity);
     problems
 }
@@ -42,14 +50,8 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
     if overview.is_log_lost {
         problems.push(Problem::error(
             "log_lost",
-            "the coordinators have lost committed commands, so session commands are refused and \
-             the counts are unreliable; restore a backup",
-        ));
-    }
-    if overview.is_recovering {
-        problems.push(Problem::error(
-            "recovering",
-            "the cluster is recovering from a backup, and session requests get 503 until that ends",
+            "the coordinators have lost committed commands, so the counts are unreliable until they \
+             have replayed the archived log",
         ));
     }
     if let count @ 1.. = count_replicas(|status| status.is_store_failing) {
@@ -94,6 +96,27 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
         ));
     }
     problems
+}
+
+fn describe_recovery(phase: RecoveryPhase, wait_cause: Option<&str>) -> Problem {
+    let activity = match phase {
+        RecoveryPhase::Loading => "replays the archived log",
+        RecoveryPhase::Fencing => "compares the archived log with the hosts",
+        RecoveryPhase::Surveying => "asks the hosts for their VMs",
+        RecoveryPhase::Archiving => "archives the recovered state",
+        RecoveryPhase::Reconnecting | RecoveryPhase::Adopting => {
+            "waits for the host agents to restart"
+        }
+        RecoveryPhase::Restored => "binds the object store",
+        RecoveryPhase::Reconciling { .. } => {
+            "waits for one lease duration, and searches the object store"
+        }
+    };
+    let message = format!("session requests get 503 while a recovery {activity}");
+    Problem::error(
+        "recovering",
+        format!("{message}: {}", wait_cause.unwrap_or("no action is needed")),
+    )
 }
 
 fn list_host_problems(hosts: &[Host]) -> Vec<Problem> {

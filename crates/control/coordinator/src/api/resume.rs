@@ -29,7 +29,6 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
 use crate::handle::ARCHIVE_TIMEOUT;
@@ -131,7 +130,6 @@ async fn make_active(
     id: &SessionId,
     mut request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
-    check_before_start(node, id).await?;
     prepare_recovered_session(node, id, &request.options).await?;
     verify_rollback_target(node, id, &request.options).await?;
     let mut was_applied = false;

@@ -22,7 +22,6 @@ use super::conversions::{describe_session, is_idle_before_archive, read_session,
 use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::log_check::check_before_start;
 use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
@@ -104,7 +103,6 @@ pub(super) async fn create_session(
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
 async fn propose_creation(node: &Node, request: NewSession) -> Result<Outcome, ApiError> {
-    check_before_start(node, &request.id).await?;
     check_restored_store(node, &request.id).await?;
     for _ in 0..MAX_LOOKUP_COUNT {
         let id = &request.id;

@@ -107,7 +107,7 @@ impl LeaseController<'_> {
                 let update =
                     AssignmentUpdate { log, ..host.get_assignment_update(heartbeat.applied_index) };
                 if heartbeat.applied_index > update.index {
-                    return Err(Fenced::StateRestored);
+                    return Err(RequestFailure::from(Fenced::StateRestored));
                 }
                 let timeouts = get_host_timeouts(self.cluster, host);
                 let is_receiving = heartbeat.silence < timeouts.silence_before(LeaseState::Suspect);
@@ -158,10 +158,11 @@ impl LeaseController<'_> {
             self.cluster.runtime.sleep(interval).await;
             // The confirmation also ensures that the timers start after every grant of earlier terms.
             if let Ok(term) = self.cluster.replica.confirm_leadership().await {
-                let blocked_hosts = self.gate.list_blocked_hosts();
-                self.with_timers(term, |timers, _| {
+                self.with_timers(term, |timers, state| {
                     timers.record_quorum(&self.cluster.config.timeouts, self.cluster.runtime.now());
-                    blocked_hosts.iter().for_each(|host| timers.restart_timers(host));
+                    if state.is_refusing_hosts() {
+                        state.hosts().for_each(|host| timers.restart_timers(host.id()));
+                    }
                 });
             }
         }
@@ -177,19 +178,13 @@ impl LeaseController<'_> {
             let commands = self.with_timers(term, |timers, state| {
                 timers.collect_due_commands(state, &self.cluster.config.timeouts)
             });
-            let mut commands = commands.unwrap_or_default();
-            commands.retain(|command| !self.is_degradation_deferred(command));
+            let commands = commands.unwrap_or_default();
             stream::iter(commands)
                 .for_each_concurrent(MAX_CONCURRENT_PROPOSALS, |command| {
                     self.propose_command(command)
                 })
                 .await;
         }
-    }
-
-    /// Returns whether `command` must wait for the log check.
-    fn is_degradation_deferred(&self, command: &Command) -> bool {
-        matches!(command, Command::Host(HostCommand::DegradeLease { lease, .. }) if self.gate.has_unchecked_restore(&lease.host))
     }
 
     /// A command that does not take effect is due again in the next round.

@@ -19,7 +19,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use sandplane_lifecycle::{ClusterState, Command, Host, LogIndex, Refusal, Timeouts};
-use sandplane_protocol::host_stream::HostStream;
+use sandplane_protocol::host_stream::{HostStream, RequestFailure};
 use sandplane_protocol::node::{Fenced, HostIdentity, Register};
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::stream::StreamProtocol;
@@ -48,22 +48,33 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
 pub(crate) fn find_sender<'a>(
     state: &'a ClusterState,
     sender: &HostIdentity,
-) -> Result<&'a Host, Fenced> {
+) -> Result<&'a Host, RequestFailure> {
     if state.id() != Some(&sender.cluster) {
-        return Err(Fenced::OtherCluster);
+        return Err(Fenced::OtherCluster.into());
     }
+    check_host_admission(state)?;
     if state.is_incarnation_before_restore(sender.incarnation) {
-        return Err(Fenced::StateRestored);
+        return Err(Fenced::StateRestored.into());
     }
     match state.get_host(&sender.host).filter(|host| host.incarnation() >= sender.incarnation) {
-        Some(host) if host.incarnation() > sender.incarnation => Err(Fenced::OtherIncarnation),
-        Some(host) if state.check_agent_support(host.id(), host.supported_rules()).is_err() => {
-            Err(Fenced::UnsupportedRules)
+        Some(host) if host.incarnation() > sender.incarnation => {
+            Err(Fenced::OtherIncarnation.into())
         }
-        Some(host) if host.is_fenced() => Err(Fenced::MissedRemoval),
-        Some(host) if !state.is_registered_before_log_loss(host) => Ok(host),
-        _ => Err(Fenced::StateRestored),
+        Some(host) if state.check_agent_support(host.id(), host.supported_rules()).is_err() => {
+            Err(Fenced::UnsupportedRules.into())
+        }
+        Some(host) if host.is_fenced() => Err(Fenced::MissedRemoval.into()),
+        Some(host) => Ok(host),
+        None => Err(Fenced::StateRestored.into()),
     }
+}
+
+/// Fails while a recovery needs the agents to keep running.
+fn check_host_admission(state: &ClusterState) -> Result<(), ApiError> {
+    if state.is_refusing_hosts() || state.is_log_lost() {
+        return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering));
+    }
+    Ok(())
 }
 
 /// Commits the loss of the log if `sender` shows one. The local state must be linearizable. The agent
@@ -98,6 +109,7 @@ pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIden
 /// Commits `command` unless it is invalid. Any other refusal shows in the state.
 async fn propose_host_command(node: &Node, command: impl Into<Command>) -> Result<(), ApiError> {
     let command = command.into();
+    node.read(check_host_admission)?;
     command.validate().map_err(|refusal| ErrorCode::InvalidRequest.with_message(refusal))?;
     node.propose(command).await.map(drop)
 }

@@ -11,8 +11,6 @@ use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
-use crate::controllers::recovery::log_check::check_before_registration;
-use crate::controllers::recovery::restart::check_previous_incarnation;
 use crate::controllers::recovery::store_binding::wait_for_store_id;
 use crate::handle::get_cluster_id;
 use crate::node::Node;
@@ -43,10 +41,7 @@ pub(super) async fn register_host(
     }
     if let Some(position) = position {
         check_log_loss(&node, &position.identity, position.applied_index).await?;
-        check_previous_incarnation(&node, &position.identity).await?;
     }
-    // A position is written in the background, so it can precede an activation.
-    check_before_registration(&node, &request.host).await?;
     // The first heartbeat of a new cluster's host then carries the id, and no upload waits for another.
     node.runtime.timeout(STORE_ID_TIMEOUT, wait_for_store_id(&node)).await.ok();
     let has_unassigned_vms = node.read(|state| {

@@ -7,8 +7,7 @@ use axum::extract::State;
 use futures::future::join_all;
 use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, HostCommand, LogIndex, RecoveryPhase, Refusal, SessionId,
-    VmReport,
+    ClusterState, Command, DeadReason, HostCommand, LogIndex, Refusal, SessionId, VmReport,
 };
 use sandplane_protocol::host_stream::{
     HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
@@ -22,7 +21,6 @@ use super::batches::Batch;
 use super::stream::OpenStream;
 use super::{check_log_loss, find_sender, propose_host_command};
 use crate::controllers::leases::Heartbeat;
-use crate::controllers::recovery::log_check::check_before_reports;
 use crate::controllers::recovery::store_move::remove_foreign_snapshots;
 use crate::node::Node;
 use crate::tombstones::record_lookups;
@@ -69,11 +67,6 @@ pub(super) async fn answer_request(
             HostReply::Committed
         }
         HostRequest::Inventory(inventory) => {
-            // A shutdown replaces the host's starting VMs, and can precede its first heartbeat.
-            if inventory.is_shutting_down && !node.get_log_check().is_finished() {
-                node.replica.read_barrier().await.map_err(ApiError::from)?;
-                check_log_loss(node, &stream.identity, applied_index).await?;
-            }
             let HostIdentity { host, incarnation, .. } = stream.identity.clone();
             let command =
                 Command::Host(HostCommand::ReportInventory { host, incarnation, inventory });
@@ -121,15 +114,14 @@ async fn commit_reports(
     reports: Vec<VmReport>,
 ) -> Result<(), RequestFailure> {
     match node.read(ClusterState::recovery_phase) {
-        // Hosts repeat their reports, which would fill the log while none can be applied.
-        Some(RecoveryPhase::Reconciling { .. }) => {
-            return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into());
-        }
         // The host takes the commit to mean that its VMs are decided, which ends the recovery.
-        Some(RecoveryPhase::Adopting) => record_lookups(node, &sender.host, &reports).await?,
-        _ => {}
+        Some(phase) if phase.admits_reports() => {
+            record_lookups(node, &sender.host, &reports).await?
+        }
+        // Hosts repeat their reports, which would fill the log while none can be applied.
+        Some(_) => return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into()),
+        None => {}
     }
-    check_before_reports(node, &reports).await?;
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);
     let unix_millis = node.runtime.wall_time().as_millisecond();
     commit_for_host(
@@ -152,7 +144,7 @@ async fn commit_for_host(
         return Err(ErrorCode::Unavailable.with_message("the replica was catching up").into());
     }
     check_log_loss(node, sender, LogIndex::default()).await?;
-    Ok(node.read(|state| find_sender(state, sender).map(drop))?)
+    node.read(|state| find_sender(state, sender).map(drop))
 }
 
 fn find_deleted_sessions(

@@ -41,6 +41,7 @@ pub use self::placement::command::PlacementCommand;
 use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
 pub use self::recovery::command::RecoveryCommand;
 pub use self::recovery::record_hint::RecordHint;
+pub use self::recovery::replay::ReplayStep;
 pub use self::recovery::search::{FoundManifest, SearchResult};
 pub use self::recovery::{FoundSnapshot, RecoveryPhase, RecoveryStep};
 pub use self::rules::RulesVersion;

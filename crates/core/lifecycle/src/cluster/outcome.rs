@@ -138,8 +138,8 @@ pub enum Refusal {
     #[error("host {0} is sending heartbeats")]
     #[tag(104)]
     HostAlive(HostId),
-    /// The recovery from a backup has not finished.
-    #[error("the cluster is recovering from a backup")]
+    /// A recovery has not finished.
+    #[error("the cluster is recovering; `sandplane fleet status` shows what it waits for")]
     #[tag(502)]
     Recovering,
     /// A resume would undo an eviction that its sender has not seen.
@@ -155,12 +155,13 @@ pub enum Refusal {
     #[tag(503)]
     AwaitingVm(HostId),
     /// The state is older than what a host has applied.
-    #[error(
-        "the replicas have lost committed commands, so any session may be stale; take a backup and \
-         restore it"
-    )]
+    #[error("the replicas have lost committed commands, and recover from the archived log")]
     #[tag(504)]
     LogLost,
+    /// A VM may still run under a lease that the archive lacks.
+    #[error("the cluster has been recovered, and allows no rollback for one lease duration; retry")]
+    #[tag(520)]
+    AwaitingFormerLeases,
     /// The objects of the upload may have been deleted.
     #[error(
         "the upload of template {0} was idle for too long before its registration, and its objects \

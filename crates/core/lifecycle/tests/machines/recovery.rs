@@ -318,8 +318,10 @@ fn alarm_stops_a_resume_in_progress_and_a_delete_clears_it() {
 }
 
 #[test]
-fn lost_log_stops_every_start_retirement_and_collection_until_a_restore() {
-    let mut fixture = Fixture::with_active_session();
+fn lost_log_of_version_4_stops_every_start_retirement_and_collection_until_a_restore() {
+    let mut fixture = Fixture::with_rules(RulesVersion::Version4);
+    fixture.commit(SessionCommand::Create(create_request("s"), None));
+    fixture.report("a", VmEvent::Restored);
     fixture.evict_completely("a");
     fixture.resume().unwrap();
     let (host, approval) =
@@ -334,9 +336,7 @@ fn lost_log_stops_every_start_retirement_and_collection_until_a_restore() {
     let detection = detect().unwrap();
     fixture.commit(detection.clone());
 
-    assert!(fixture.state.is_registered_before_log_loss(fixture.get_host("b")));
     fixture.register_host("a");
-    assert!(!fixture.state.is_registered_before_log_loss(fixture.get_host("a")));
     fixture.report("a", VmEvent::Restored);
     fixture.degrade_lease("a", LeaseState::Suspect);
     assert_eq!(fixture.report_unassigned("b", 1, WRITTEN), None);

@@ -138,14 +138,6 @@ impl KeySpace {
         format!("{}/sessions/{session}/", self.format_root(session.as_str()))
     }
 
-    pub(crate) fn format_abandonment_prefix(&self) -> String {
-        format!("{}/abandoned-uploads/", self.format_root(self.cluster.as_str()))
-    }
-
-    pub(crate) fn format_abandonment_key(&self, name: &TemplateName, upload_id: u64) -> String {
-        format!("{}{name}@{upload_id:016x}", self.format_abandonment_prefix())
-    }
-
     /// Returns the prefix of the objects of each group of template names.
     pub(crate) fn format_template_roots(&self) -> Vec<String> {
         (0..PREFIX_COUNT).map(|it| format!("{it:02x}/{}/templates/", self.cluster)).collect()

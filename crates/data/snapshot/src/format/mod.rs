@@ -50,11 +50,6 @@ pub(crate) fn hash_bytes(data: &[u8]) -> Hash {
     truncate_hash(blake3::hash(data).as_bytes())
 }
 
-/// Returns the record of a template's registration, followed by its hash.
-pub(crate) fn encode_template_record(template: &Template) -> Vec<u8> {
-    encode_hashed_record(TEMPLATE_MAGIC, &(&template.name, template.size, &template.snapshot))
-}
-
 pub(crate) fn decode_template_record(data: &[u8]) -> Result<Template, FormatError> {
     let (name, size, snapshot) = decode_hashed_record(TEMPLATE_MAGIC, data)?;
     Ok(Template { name, size, snapshot })

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sandplane_coordinator::AppliedCommand;
 use sandplane_lifecycle::{
     ClusterId, Command, DeadReason, Epoch, HostCommand, IntegrityCommand, Intent, PlacementCommand,
-    RecoveryCommand, RecoveryPhase, SavedSnapshot, Session, SessionCommand, SessionId,
+    RecoveryCommand, RecoveryPhase, ReplayStep, SavedSnapshot, Session, SessionCommand, SessionId,
     SessionState, SnapshotBasis, VmEvent, VmId,
 };
 use sandplane_testpoint::record_coverage;
@@ -86,18 +86,29 @@ impl Monitor {
             damage,
             ..
         } = state;
-        if let Some(RecoveryPhase::Restored | RecoveryPhase::Reconciling { .. }) =
-            previous_state.recovery_phase()
-        {
+        if previous_state.recovery_phase().is_some_and(|phase| !phase.admits_reports()) {
             self.report_result(None, host_result);
-            let is_searched = committed.recovery_phase() == Some(RecoveryPhase::Adopting);
-            let Some(cluster) = committed.id().filter(|_| is_searched) else { return };
+            let phase = committed.recovery_phase();
+            let Some(cluster) = committed.id().filter(|_| phase != previous_state.recovery_phase())
+            else {
+                return;
+            };
             for (id, truth) in sessions {
-                let result = self.check_recovered_session(
-                    cluster,
-                    truth,
-                    committed.get_record(id).as_deref(),
-                );
+                let record = committed.get_record(id);
+                let result = match phase {
+                    Some(RecoveryPhase::Archiving) => {
+                        self.check_replayed_session(cluster, truth, record.as_deref())
+                    }
+                    Some(RecoveryPhase::Adopting) => {
+                        // A first VM that was activated but never started has nothing to save.
+                        for vm in truth.vms.values_mut() {
+                            vm.is_discarded |= truth.saved.is_none() && vm.answered_sequence == 0;
+                        }
+                        self.check_recovered_session(cluster, truth, record.as_deref())
+                    }
+                    _ => break,
+                };
+                record.inspect(|record| self.record_session(record));
                 self.report_result(Some(id), result);
             }
             return;
@@ -182,7 +193,8 @@ impl Monitor {
         record: &Session,
     ) -> Result<(), Finding> {
         if record.dead_reason() == Some(DeadReason::Deleted) {
-            (truth.saved, truth.base) = (None, None);
+            truth.earlier_saves.extend(truth.saved.take());
+            (truth.base, truth.is_delete_committed) = (None, true);
             truth.vms.values_mut().for_each(|vm| vm.is_discarded = true);
             return Ok(());
         }
@@ -215,6 +227,9 @@ impl Monitor {
             "snapshot {id} was recorded, but differs from the VM at its capture"
         );
         truth.captures = truth.captures.split_off(id);
+        let confirmed_id = record.get_archived_snapshot().map(|saved| saved.id);
+        truth.earlier_saves.extend(truth.saved.take());
+        truth.earlier_saves.retain(|saved| Some(saved.id) >= confirmed_id);
         truth.saved = Some(VerifiedSnapshot { id: *id, contents, keys: Arc::new(keys) });
         if let Some(vm) = truth.vms.get(&id.vm) {
             self.fire_trigger(Trigger::Record, vm.host);
@@ -235,6 +250,11 @@ fn list_rewrites(command: &Command) -> Vec<SessionId> {
 /// Returns a line for each session that `command` names, or one for the cluster.
 fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
     let session = match command {
+        Command::Recovery(RecoveryCommand::Replay(ReplayStep::AppendImage {
+            chunk_index, ..
+        })) => {
+            return vec![(None, format!("AppendImage({chunk_index})"))];
+        }
         Command::Host(HostCommand::Report { host, incarnation, reports, .. }) => {
             let describe = |report: &sandplane_lifecycle::VmReport| {
                 let event = match &report.event {
@@ -328,7 +348,9 @@ impl Change<'_> {
         if let Some(predecessor) = predecessor {
             predecessor.is_discarded |= is_rollback;
         }
-        truth.vms.retain(|other, vm| *other >= id || vm.process.is_some());
+        truth.vms.retain(|other, vm| {
+            *other >= id || vm.process.is_some() || Some(*other) >= truth.last_run_id
+        });
         truth.base = truth.saved.clone();
         let saved_id = truth.get_saved_id();
         let restored_from = truth.vms.get_mut(&id).and_then(|vm| {

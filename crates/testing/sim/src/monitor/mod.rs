@@ -98,6 +98,7 @@ pub(crate) struct MonitorState {
     pub(crate) committed: ClusterState,
     /// The backup from which empty replicas start.
     pub(crate) backup: Option<bytes::Bytes>,
+    pub(crate) recovery_options: sandplane_coordinator::RecoveryOptions,
     /// A preloaded session is absent until its record changes.
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     /// By the number of the host.

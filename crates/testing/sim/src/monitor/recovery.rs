@@ -1,4 +1,4 @@
-//! Checks between the restore of a backup and a client's acceptance of each recovered session.
+//! Checks that a recovery loses nothing that was confirmed, and serves nothing stale without consent.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sandplane_coordinator::decode_backup;
 use sandplane_lifecycle::{
     ClusterId, ClusterState, DeadReason, Epoch, LeaseState, Session, SessionId, SessionSpec,
-    SessionState,
+    SessionState, SnapshotId,
 };
 
 use super::commands::check_clean_idle;
@@ -20,6 +20,8 @@ pub(crate) struct LostRecord {
     epoch: Epoch,
     is_deleted: bool,
     spec: Arc<SessionSpec>,
+    /// The snapshot that clients could see as saved.
+    confirmed_id: Option<SnapshotId>,
 }
 
 impl Monitor {
@@ -30,17 +32,19 @@ impl Monitor {
         for (id, truth) in sessions {
             let Some(record) = committed.get_record(id) else { continue };
             let (epoch, spec) = (record.epoch(), Arc::new(record.spec().clone()));
-            let lost =
-                truth.lost_record.get_or_insert(LostRecord { epoch, is_deleted: false, spec });
+            let lost = truth.lost_record.get_or_insert(LostRecord {
+                epoch,
+                is_deleted: false,
+                spec,
+                confirmed_id: None,
+            });
             lost.epoch = lost.epoch.max(epoch);
             lost.is_deleted |= record.dead_reason() == Some(DeadReason::Deleted);
-            // A first VM that was activated but never started has nothing to save.
-            for vm in truth.vms.values_mut() {
-                vm.is_discarded |= truth.saved.is_none() && vm.answered_sequence == 0;
-            }
+            lost.confirmed_id =
+                lost.confirmed_id.max(record.get_archived_snapshot().map(|saved| saved.id));
         }
         *committed = decode_backup(&backup).expect("a coordinator exported the backup");
-        committed.mark_restored();
+        committed.mark_for_recovery();
         // Two restores of one backup start at the same log index.
         log.clear();
         state.backup = Some(backup);
@@ -51,14 +55,79 @@ impl Monitor {
         self.state.lock().sessions.entry(id.clone()).or_default().is_delete_acknowledged = true;
     }
 
-    /// Checks a session once the store has been searched. `record` is `None` if it was not found.
+    /// Checks a session at the conclusion of a replay, and forgets the commands of the lost tail.
+    pub(super) fn check_replayed_session(
+        &self,
+        cluster: &ClusterId,
+        truth: &mut SessionTruth,
+        record: Option<&Session>,
+    ) -> Result<(), Finding> {
+        let Some(lost) = &mut truth.lost_record else { return Ok(()) };
+        let record = record.filter(|record| record.exists());
+        let has_run = truth.last_run_id.is_some();
+        let Some(record) =
+            record.filter(|record| record.dead_reason() != Some(DeadReason::Deleted))
+        else {
+            require!(
+                lost.is_deleted || truth.may_be_deleted || !has_run,
+                P1,
+                "served_session_lost",
+                "it was not recovered"
+            );
+            lost.is_deleted = true;
+            (truth.saved, truth.base) = (None, None);
+            truth.vms.values_mut().for_each(|vm| vm.is_discarded = true);
+            return self.check_recovered_session(cluster, truth, record);
+        };
+        let (saved_id, confirmed_id) = (record.saved_id(), lost.confirmed_id);
+        lost.is_deleted = false;
+        require!(
+            saved_id >= confirmed_id,
+            P1,
+            "confirmed_snapshot_lost",
+            "{confirmed_id:?} was shown as saved, but {saved_id:?} was recovered"
+        );
+        if saved_id != truth.get_saved_id() {
+            truth.saved =
+                truth.earlier_saves.iter().find(|saved| Some(saved.id) == saved_id).cloned();
+        }
+        let activated_id = find_activated_vm(record);
+        for (&id, vm) in &mut truth.vms {
+            vm.is_discarded = (vm.is_discarded && !truth.is_delete_committed
+                || Some(id) > truth.last_run_id)
+                && Some(id) != activated_id;
+        }
+        truth.is_delete_committed = false;
+        if record.is_unverified() {
+            return self.check_recovered_session(cluster, truth, Some(record));
+        }
+        require!(
+            activated_id.is_none() || activated_id >= truth.last_run_id,
+            P5,
+            "replaced_vm_recovered",
+            "VM {activated_id:?} continues without consent, although VM {:?} has run",
+            truth.last_run_id
+        );
+        // A VM that ends before it runs also explains a required rollback.
+        let crashed_vm = truth.vms.values().rfind(|vm| vm.was_activated && vm.has_crashed);
+        let crashed_id = crashed_vm
+            .map(|vm| vm.key.vm)
+            .filter(|_| record.is_rollback_required() || record.dead_reason().is_some());
+        truth.activated_id = activated_id.or(truth.last_run_id.max(crashed_id));
+        let result = self.check_recovered_session(cluster, truth, Some(record));
+        truth.lost_record = None;
+        result
+    }
+
+    /// Checks a session once the archive has been replayed or the store searched. `record` is `None` if it was not found.
     pub(super) fn check_recovered_session(
         &self,
         cluster: &ClusterId,
         truth: &mut SessionTruth,
         record: Option<&Session>,
     ) -> Result<(), Finding> {
-        check_running_vms(truth, record)?;
+        // A lease of the former cluster can outlast a replay, but no other VM runs meanwhile.
+        check_running_vms(truth, record.filter(|record| record.needs_search()))?;
         let record = record.filter(|record| record.exists());
         require!(
             !truth.is_delete_acknowledged

@@ -102,9 +102,16 @@ pub(crate) struct SessionTruth {
     pub(crate) captures: BTreeMap<SnapshotId, Contents>,
     /// `None` before the first save and after a delete.
     pub(crate) saved: Option<VerifiedSnapshot>,
+    /// The earlier values of `saved` that a recovery could return to.
+    pub(crate) earlier_saves: Vec<VerifiedSnapshot>,
+    /// The VM that ran last.
+    pub(crate) last_run_id: Option<VmId>,
+    pub(crate) is_delete_committed: bool,
+    /// Whether a former cluster, whose commands the monitor does not see, was asked to delete it.
+    pub(crate) may_be_deleted: bool,
     /// The snapshot from which the most recently activated VM was restored.
     pub(crate) base: Option<VerifiedSnapshot>,
-    /// Set from the restore of a backup until a client has accepted the rollback.
+    /// Set from the loss of the replicas until the session is recovered, and needs no consent.
     pub(crate) lost_record: Option<LostRecord>,
     /// Whether a delete has succeeded directly before a restore.
     pub(crate) is_delete_acknowledged: bool,

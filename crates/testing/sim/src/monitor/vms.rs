@@ -139,6 +139,7 @@ impl Monitor {
                 vm.last_use =
                     find_assignment(record, id).map(|it| (self.world.now(), it.incarnation))
             }
+            VmEvent::Ran { .. } => truth.last_run_id = Some(id),
             VmEvent::Wrote { .. } => self.fire_trigger(Trigger::Write, vm.host),
             VmEvent::Answered => {
                 vm.answered_sequence = process.get_write_sequence();
@@ -176,7 +177,7 @@ impl Monitor {
             VmEvent::Destroyed { open_capture, could_run, .. } => {
                 (vm.process, vm.reference) = (None, None);
                 let result = check_destroy(truth, record, process, open_capture, could_run);
-                if truth.activated_id != Some(id) {
+                if truth.activated_id != Some(id) && truth.last_run_id != Some(id) {
                     truth.vms.remove(&id);
                 }
                 return result;

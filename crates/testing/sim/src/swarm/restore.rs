@@ -53,6 +53,9 @@ impl Plan {
                     self.run_recovery(cluster, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
                 }
+                cluster
+                    .wait_until(world.now() + bound, || check_rollback_admission(cluster))
+                    .await?;
                 save_all_vms(cluster, &operator, bound).await?;
                 resume_recovered_sessions(cluster, &operator).await;
                 save_all_vms(cluster, &operator, bound).await
@@ -107,9 +110,12 @@ impl Plan {
     async fn run_recovery(&self, cluster: &Cluster, backup: Bytes, rng: &mut ChaCha8Rng) {
         // This host's VMs run until the end of a lease that the backup knows nothing about.
         let silent_host = Node::Host(rng.random_range(1..=self.cluster.host_count));
-        cluster.kill_node(silent_host);
-        if rng.random_bool(0.2) {
-            cluster.cut_power(silent_host);
+        let is_host_silent = rng.random_bool(0.6);
+        if is_host_silent {
+            cluster.kill_node(silent_host);
+            if rng.random_bool(0.2) {
+                cluster.cut_power(silent_host);
+            }
         }
         cluster.restore_backup(backup);
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
@@ -124,7 +130,9 @@ impl Plan {
                 record_coverage("recovery_under_faults");
                 return inject_faults(cluster, &faults, self.duration).await;
             }
-            for (node, delay) in [Node::Leader, silent_host].into_iter().zip(delays) {
+            for (node, delay) in
+                [Node::Leader].into_iter().chain(is_host_silent.then_some(silent_host)).zip(delays)
+            {
                 world.sleep(delay).await;
                 let node = cluster.resolve_node(node);
                 cluster.kill_node(node);
@@ -132,7 +140,15 @@ impl Plan {
             }
         };
         let (client, probability) = (cluster.create_client(runtime.clone()), rng.random());
-        let accept = accept_rollbacks(cluster, &client, probability, rng);
+        // The statement is false unless the machine is off, which only the delay of rollbacks makes up for.
+        let confirms_loss = rng.random_bool(0.5);
+        let confirm_losses = async {
+            while confirms_loss && check_admission(cluster).is_err() {
+                cluster.confirm_stopped_hosts_lost(&client).await;
+                world.sleep(POLL_INTERVAL).await;
+            }
+        };
+        let accept = join(confirm_losses, accept_rollbacks(cluster, &client, probability, rng));
         let _ = join(disturb, runtime.timeout(self.duration, accept)).await;
         cluster.repair_objects();
     }
@@ -141,6 +157,11 @@ impl Plan {
 fn check_admission(cluster: &Cluster) -> Result<(), String> {
     let phase = cluster.read_committed_state(|state| state.recovery_phase());
     phase.map_or(Ok(()), |phase| Err(format!("the recovery is in phase {phase:?}")))
+}
+
+fn check_rollback_admission(cluster: &Cluster) -> Result<(), String> {
+    let duration = cluster.read_committed_state(|state| state.get_former_lease_duration());
+    duration.map_or(Ok(()), |_| Err("rollbacks are still refused".to_owned()))
 }
 
 /// Returns whether the lost cluster committed a delete of `id` that no client saw succeed.

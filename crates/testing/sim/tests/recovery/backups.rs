@@ -27,7 +27,7 @@ fn rollback_finds_the_manifest_that_the_search_did_not_list() {
     let read_recovered_value = async |script: &Script| {
         let (backup, key) = save_checkpoint_after_backup(script).await;
         script.cluster.store().damage_object(&key, ObjectDamage::Missing);
-        script.restore_backup(backup).await;
+        script.import_backup(backup).await;
         script.cluster.store().repair_object(&key);
         script.accept_rollback().await.unwrap();
         script.read_value().await
@@ -46,7 +46,7 @@ fn rollback_finds_a_manifest_that_no_listing_shows_unless_it_was_never_stored() 
         let read_recovered_value = async |script: &Script| {
             let (backup, key) = save_checkpoint_after_backup(script).await;
             script.cluster.store().damage_object(&key, damage);
-            script.restore_backup(backup).await;
+            script.import_backup(backup).await;
             script.accept_rollback().await.unwrap();
             script.read_value().await
         };
@@ -59,7 +59,7 @@ fn rollback_finds_a_manifest_that_no_listing_shows_unless_it_was_never_stored() 
 async fn store_late_tombstone(script: &Script) -> Bytes {
     script.create_idle_session(1).await;
     let backup = script.client.export_backup().await.unwrap();
-    script.restore_backup(backup.clone()).await;
+    script.import_backup(backup.clone()).await;
     script.accept_rollback().await.unwrap();
     script.write_value(2).await;
     script.cluster.create_client_engine().await.write_tombstone(&script.id, 0).await.unwrap();
@@ -77,7 +77,7 @@ fn late_tombstone_deletes_neither_later_snapshots_nor_a_later_vm() {
                 let key = script.find_key(|key| key.contains("@live-"));
                 script.cluster.store().remove_object(&key);
             }
-            script.restore_backup(backup).await;
+            script.import_backup(backup).await;
             script.accept_rollback().await.ok()?;
             Some(script.read_value().await)
         };
@@ -93,7 +93,7 @@ fn delete_after_a_restore_is_kept_although_a_late_tombstone_replaces_its_own() {
         script.save_checkpoint().await;
         script.client.delete_session(&script.id, None).await.unwrap();
         script.cluster.create_client_engine().await.write_tombstone(&script.id, 0).await.unwrap();
-        script.restore_backup(backup).await;
+        script.import_backup(backup).await;
         script.get_session().await.dead_reason
     };
     assert_result(None, get_dead_reason, Some(DeadReason::Deleted));
@@ -111,7 +111,7 @@ fn restore_registers_a_template_that_followed_the_backup() {
 }
 
 #[test]
-fn leader_writes_the_tombstone_that_an_earlier_release_omitted() {
+fn delete_is_kept_without_its_tombstone() {
     let get_dead_reason = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(1).await;
@@ -122,7 +122,8 @@ fn leader_writes_the_tombstone_that_an_earlier_release_omitted() {
         cluster.list_replicas().for_each(|node| cluster.kill_node(node));
         cluster.list_replicas().for_each(|node| cluster.start_node(node));
         cluster.world().sleep(Duration::from_secs(15)).await;
-        script.restore_backup(backup).await;
+        cluster.restore_backup(backup);
+        script.wait_for_state(|_| true).await;
         script.get_session().await.dead_reason
     };
     assert_result(None, get_dead_reason, Some(DeadReason::Deleted));
@@ -271,7 +272,7 @@ fn restore_keeps_an_idle_timeout_that_no_snapshot_has() {
 }
 
 #[test]
-fn restore_keeps_the_idle_timeout_of_a_session_that_only_its_vm_shows() {
+fn restore_keeps_the_idle_timeout_of_an_unsaved_session() {
     // After a restore, the first epoch of a new session is not 0.
     for restore_count in [0, 1] {
         let get_recovered_timeout = async |script: &Script| {
@@ -283,68 +284,13 @@ fn restore_keeps_the_idle_timeout_of_a_session_that_only_its_vm_shows() {
             script.write_value(1).await;
             script.client.set_idle_timeout(&script.id, Some(86_400)).await.unwrap();
             (1..=2).for_each(|it| script.cluster.set_paused(Node::Host(it), true, false));
-            script.cluster.restore_backup(backup);
-            script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+            script.cluster.world().sleep(Duration::from_secs(1)).await;
+            script.restore_backup(backup).await;
             (1..=2).for_each(|it| script.cluster.set_paused(Node::Host(it), false, false));
             script.wait_for_session_state(SessionState::Idle).await;
             script.accept_rollback().await.unwrap().idle_timeout_seconds
         };
         assert_result(None, get_recovered_timeout, Some(86_400));
-    }
-}
-
-/// Restores `backup` without the replicas' record hint, and starts the agent of host `host_number`.
-async fn restore_without_record_hint(script: &Script, backup: &Bytes, host_number: usize) {
-    let cluster = &script.cluster;
-    cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-    cluster.store().remove_object(&script.find_key(|key| key.contains("/hints/records/")));
-    cluster.start_node(Node::Host(host_number));
-    script.restore_backup(backup.clone()).await;
-}
-
-#[test]
-fn checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint() {
-    for is_discarded_vm_saved in [false, true] {
-        let read_recovered_value = async |script: &Script| {
-            let (cluster, store) = (&script.cluster, script.cluster.store());
-            script.create_idle_session(1).await;
-            let backup = script.client.export_backup().await.unwrap();
-            script.resume_on_host(1).await.unwrap();
-            script.write_value(2).await;
-            cluster.kill_node(Node::Host(1));
-            script.restore_backup(backup.clone()).await;
-            script.accept_rollback().await.unwrap();
-            script.write_value(3).await;
-            let mut hidden_key = None;
-            if is_discarded_vm_saved {
-                let id = script.save_checkpoint().await.saved_snapshot.unwrap().id.to_string();
-                let key = script.find_key(|key| key.contains(&id) && key.ends_with(".manifest"));
-                store.damage_object(hidden_key.insert(key), ObjectDamage::Missing);
-            }
-            cluster.kill_node(Node::Host(2));
-
-            // The first VM is adopted only if the store loses both hints of the first rollback.
-            store.remove_object(&script.find_key(|key| key.contains("/hints/rollbacks/")));
-            store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
-            restore_without_record_hint(script, &backup, 1).await;
-            script.wait_for_session_state(SessionState::Evicting).await;
-            script.accept_rollback().await.unwrap();
-            store.set_writes_denied(cluster.get_machine(Node::Host(1)), false);
-            assert_eq!(script.read_value().await, 2);
-            script.write_value(4).await;
-            script.save_checkpoint().await;
-
-            hidden_key.inspect(|key| store.repair_object(key));
-            restore_without_record_hint(script, &backup, 2).await;
-            cluster.world().sleep(Duration::from_secs(30)).await;
-            script.accept_rollback().await.unwrap();
-            let value = script.read_value().await;
-            script.client.delete_session(&script.id, None).await.unwrap();
-            cluster.world().sleep(Duration::from_secs(15)).await;
-            assert!(!store.list_keys().iter().any(|key| key.contains("/hints/rollbacks/")));
-            value
-        };
-        assert_result(None, read_recovered_value, 4);
     }
 }
 

@@ -1,9 +1,9 @@
-//! The disks of all replicas are rolled back, or two are lost.
+//! The disks of all replicas are rolled back, or two are lost. The replicas then recover by themselves.
 
 use std::time::Duration;
 
 use sandplane_client::Client;
-use sandplane_lifecycle::{ClusterState, LeaseState, SessionState};
+use sandplane_lifecycle::{ClusterState, DeadReason, LeaseState, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{DiskImage, MessageAction, ObjectDamage};
@@ -12,7 +12,8 @@ use sandplane_sim::{ClusterConfig, Node};
 use sandplane_throttle::Latency;
 
 use crate::backups::copy_store;
-use crate::support::{Script, assert_result, run_script_with_config};
+use crate::support::Value::{AfterConsent, Current};
+use crate::support::{Script, Value, assert_result, run_script_with_config};
 
 const HOST: Node = Node::Host(1);
 const UNCHECKED_RESUME: Option<&str> = Some("r14_resume_precedes_log_check");
@@ -28,14 +29,31 @@ async fn restart_replicas(script: &Script, images: Vec<DiskImage>) {
         cluster.get_machine(node).disk().restore_image(image);
     }
     cluster.list_replicas().for_each(|node| cluster.start_node(node));
-    script.wait_for_state(|_| true).await;
+    wait_for_quorum(script).await;
 }
 
-/// Removes the evidence that a host leaves only if it reaches the store.
-fn remove_start_hints(Script { cluster, .. }: &Script) {
-    for key in cluster.store().list_keys().iter().filter(|key| key.contains("/hints/starts/")) {
-        cluster.store().remove_object(key);
+async fn wait_for_quorum(script: &Script) {
+    while !script.client.get_overview().await.is_ok_and(|overview| overview.has_quorum()) {
+        script.cluster.world().sleep(Duration::from_millis(50)).await;
     }
+}
+
+async fn read_recovered_value(script: &Script) -> Value {
+    script.finish_recovery().await;
+    script.read_with_consent().await
+}
+
+/// Like [`write_after_copy`], but the archive lacks the VM too.
+async fn write_in_tail_after_copy(script: &Script) -> Vec<DiskImage> {
+    script.create_idle_session(1).await;
+    script.set_archive_stalled(true).await;
+    let images = copy_replica_disks(script);
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    script.cluster.list_replicas().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.world().sleep(Duration::from_secs(1)).await;
+    script.set_archive_stalled(false).await;
+    images
 }
 
 /// Saves the value 1, copies the disks, and writes the value 2 in a VM on `HOST`.
@@ -48,22 +66,19 @@ async fn write_after_copy(script: &Script) -> Vec<DiskImage> {
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
-fn store_shows_the_loss_before_a_resume_while_the_host_is_away() {
+fn archive_shows_the_loss_before_a_resume_while_the_host_is_away() {
     let is_resumed = async |script: &Script| {
         let images = write_after_copy(script).await;
         script.save_checkpoint().await;
         script.cluster.cut_power(HOST);
-        remove_start_hints(script);
         restart_replicas(script, images).await;
         let is_resumed = script.resume_on_host(2).await.is_ok();
         if !is_resumed {
-            script.wait_for_state(ClusterState::is_log_lost).await;
+            assert_eq!(read_recovered_value(script).await, AfterConsent(2));
         }
         is_resumed
     };
     assert_result(None, is_resumed, false);
-    assert_result(UNCHECKED_RESUME, is_resumed, true);
 }
 
 /// Cuts a replica off from all other nodes, and returns it.
@@ -74,7 +89,7 @@ fn isolate_replica(Script { cluster, .. }: &Script, is_leader: bool) -> Node {
     replica
 }
 
-/// Starts `replicas` with empty disks, ends all partitions, and waits until the replicas are ready.
+/// Starts `replicas` with empty disks, ends all partitions, and waits for a quorum.
 async fn replace_replicas(script: &Script, replicas: impl Iterator<Item = Node>) {
     let cluster = &script.cluster;
     let replicas: Vec<_> = replicas.collect();
@@ -86,7 +101,7 @@ async fn replace_replicas(script: &Script, replicas: impl Iterator<Item = Node>)
         cluster.start_node(replica);
     }
     cluster.world().network().heal();
-    script.wait_for_state(|_| true).await;
+    wait_for_quorum(script).await;
 }
 
 #[test]
@@ -107,7 +122,7 @@ fn lagging_survivor_of_two_lost_disks_looks_for_lost_commands() {
             replace_replicas(script, cluster.list_replicas().filter(|it| *it != survivor)).await;
             let request = CreateSession::new(script.id.clone());
             let is_refused = script.client.create_session(&request).await.is_err();
-            (variant, is_refused, script.client.get_overview().await.unwrap().is_log_lost)
+            (variant, is_refused, script.has_begun_recovery())
         };
         assert_result(None, is_refused, (variant, true, true));
     }
@@ -146,13 +161,12 @@ fn resume_that_the_survivor_has_proposed_does_not_hide_the_lost_vm() {
             cluster.store().set_blocked(cluster.get_machine(replica), false);
         }
         cluster.world().sleep(Duration::from_secs(30)).await;
-        script.client.get_overview().await.unwrap().is_log_lost
+        script.has_begun_recovery()
     };
     assert_result(None, is_log_lost, true);
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
 fn replacement_of_one_replica_at_a_time_needs_no_store() {
     let read_value = async |script: &Script| {
         let cluster = &script.cluster;
@@ -161,6 +175,7 @@ fn replacement_of_one_replica_at_a_time_needs_no_store() {
         cluster.store().set_available(false);
         for replica in cluster.list_replicas() {
             replace_replicas(script, [replica].into_iter()).await;
+            script.wait_for_state(|_| true).await;
         }
         script.create_session().await;
         script.write_value(1).await;
@@ -181,26 +196,76 @@ fn loss_of_two_disks_raises_no_alarm_if_the_survivor_has_every_command() {
 }
 
 #[test]
-fn resume_waits_for_the_heartbeat_of_a_host_with_unsaved_writes() {
-    let is_resumed = async |script: &Script| {
-        let images = write_after_copy(script).await;
-        script.cluster.world().sleep(Duration::from_secs(1)).await;
+fn resume_waits_for_the_answer_of_a_host_with_unsaved_writes() {
+    let read_value = async |script: &Script| {
+        let images = write_in_tail_after_copy(script).await;
         script.cluster.set_paused(HOST, true, false);
-        remove_start_hints(script);
         restart_replicas(script, images).await;
         let continue_host = async {
             script.cluster.world().sleep(Duration::from_secs(3)).await;
             script.cluster.set_paused(HOST, false, false);
         };
-        futures::join!(script.resume_on_host(2), continue_host).0.is_ok()
+        futures::join!(
+            async {
+                script.resume_on_host(2).await.unwrap();
+                script.read_value().await
+            },
+            continue_host
+        )
+        .0
     };
-    assert_result(None, is_resumed, false);
-    assert_result(UNCHECKED_RESUME, is_resumed, true);
+    assert_result(None, read_value, 2);
+    assert_result(UNCHECKED_RESUME, read_value, 1);
 }
 
-/// The lost commands assigned no VM, so only the agent's disk shows them.
 #[test]
-fn restarted_agent_shows_the_loss_and_a_restore_recovers_the_last_save() {
+fn restarted_agent_shows_a_loss_that_the_archive_lacks() {
+    let read_value = async |script: &Script| {
+        let images = write_in_tail_after_copy(script).await;
+        script.cluster.kill_node(HOST);
+        restart_replicas(script, images).await;
+        script.cluster.start_node(HOST);
+        read_recovered_value(script).await
+    };
+    assert_result(None, read_value, AfterConsent(2));
+}
+
+/// A limit: nothing distinguishes this from a power loss with a dead host, unless activations wait.
+#[test]
+fn unarchived_vm_is_forgotten_only_if_every_host_that_saw_a_later_index_is_silent() {
+    for is_other_host_informed in [true, false] {
+        let read_value = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            script.set_archive_stalled(true).await;
+            let images = copy_replica_disks(script);
+            if !is_other_host_informed {
+                cluster.kill_node(Node::Host(2));
+            }
+            script.resume_on_host(1).await.unwrap();
+            script.write_value(2).await;
+            cluster.world().sleep(2 * cluster.config().timeouts.heartbeat_interval()).await;
+            cluster.list_replicas().chain([HOST]).for_each(|node| cluster.cut_power(node));
+            cluster.world().sleep(Duration::from_secs(1)).await;
+            script.set_archive_stalled(false).await;
+            cluster.start_node(Node::Host(2));
+            restart_replicas(script, images).await;
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            if script.has_begun_recovery() {
+                script.finish_recovery().await;
+            }
+            script.read_with_consent().await
+        };
+        assert_result(
+            None,
+            read_value,
+            if is_other_host_informed { AfterConsent(1) } else { Current(1) },
+        );
+    }
+}
+
+#[test]
+fn lost_eviction_is_replayed() {
     let read_recovered_value = async |script: &Script| {
         write_after_copy(script).await;
         script.save_checkpoint().await;
@@ -211,8 +276,7 @@ fn restarted_agent_shows_the_loss_and_a_restore_recovers_the_last_save() {
         script.cluster.cut_power(HOST);
         restart_replicas(script, images).await;
         script.cluster.start_node(HOST);
-        script.wait_for_state(ClusterState::is_log_lost).await;
-        script.restore_backup(script.client.export_backup().await.unwrap()).await;
+        script.finish_recovery().await;
         script.accept_rollback().await.unwrap();
         script.read_value().await
     };
@@ -235,27 +299,21 @@ fn restart_of_all_nodes_without_a_rollback_raises_no_alarm_although_a_host_stays
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
 fn create_does_not_reuse_the_id_of_a_lost_session() {
     let is_created = async |script: &Script| {
         let images = copy_replica_disks(script);
         script.create_idle_session(1).await;
-        let host_id = script.cluster.get_host_id(1);
         script.cluster.cut_power(HOST);
         script.cluster.cut_power(Node::Host(2));
         script.cluster.get_machine(HOST).disk().erase();
-        remove_start_hints(script);
         restart_replicas(script, images).await;
         script.cluster.start_node(HOST);
-        script.wait_for_state(|state| state.get_host(&host_id).unwrap().incarnation().0 > 1).await;
         script.client.create_session(&CreateSession::new(script.id.clone())).await.is_ok()
     };
     assert_result(None, is_created, false);
-    assert_result(UNCHECKED_RESUME, is_created, true);
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
 fn rollback_uses_the_checkpoint_whose_command_was_lost() {
     let read_recovered_value = async |script: &Script| {
         write_after_copy(script).await;
@@ -263,18 +321,14 @@ fn rollback_uses_the_checkpoint_whose_command_was_lost() {
         script.save_checkpoint().await;
         script.cluster.cut_power(HOST);
         restart_replicas(script, images).await;
-        script
-            .wait_for_state(|state| state.get_session(&script.id).unwrap().is_rollback_required())
-            .await;
+        script.finish_recovery().await;
         script.accept_rollback().await.unwrap();
         script.read_value().await
     };
     assert_result(None, read_recovered_value, 2);
-    assert_result(Some("r14_rollback_skips_unrecorded_capture"), read_recovered_value, 1);
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
 fn replica_with_a_copy_rolls_back_past_no_unrecorded_checkpoint() {
     for (number, has_copy_at_start) in (1..=3).flat_map(|it| [(it, false), (it, true)]) {
         let read_recovered_value = async |script: &Script| {
@@ -285,7 +339,7 @@ fn replica_with_a_copy_rolls_back_past_no_unrecorded_checkpoint() {
             script.cluster.cut_power(HOST);
             script.cluster.set_wrong_store(Node::Replica(number), has_copy_at_start);
             restart_replicas(script, images).await;
-            script.wait_for_session_state(SessionState::Unreachable).await;
+            script.finish_recovery().await;
             script.cluster.set_wrong_store(Node::Replica(number), true);
             script.wait_for_state(|_| true).await;
             script.accept_rollback().await.unwrap();
@@ -296,7 +350,7 @@ fn replica_with_a_copy_rolls_back_past_no_unrecorded_checkpoint() {
 }
 
 #[test]
-fn replica_with_a_copy_hides_no_start_hint() {
+fn replica_with_a_copy_hides_no_archived_command() {
     for number in 1..=3 {
         let is_log_lost = async |script: &Script| {
             script.create_idle_session(1).await;
@@ -313,7 +367,7 @@ fn replica_with_a_copy_hides_no_start_hint() {
             script.cluster.store().model().set_profile(profile).unwrap();
             restart_replicas(script, images).await;
             script.cluster.world().sleep(Duration::from_secs(60)).await;
-            script.cluster.read_committed_state(ClusterState::is_log_lost)
+            script.has_begun_recovery()
         };
         assert_result(None, is_log_lost, true);
     }
@@ -346,13 +400,10 @@ async fn roll_back_to_capture_of_corrupt_parent(script: &Script, is_repaired: bo
     cluster.damage_object(&key, ObjectDamage::InvertedByte(0));
     script.client.verify_session(&script.id).await.unwrap();
     restart_replicas(script, Vec::new()).await;
-    script
-        .wait_for_state(|state| {
-            state.get_session(&script.id).unwrap().get_unrecorded_capture().is_some()
-        })
-        .await;
+    script.wait_for_session_state(SessionState::Unreachable).await;
     if is_repaired {
         cluster.repair_objects();
+        script.client.verify_session(&script.id).await.unwrap();
     }
     let is_accepted = script.accept_rollback().await.is_ok();
     if !is_accepted {
@@ -365,7 +416,7 @@ async fn roll_back_to_capture_of_corrupt_parent(script: &Script, is_repaired: bo
 }
 
 #[test]
-fn rollback_to_an_unrecorded_capture_of_a_corrupt_parent_keeps_the_vm_until_it_reads_intact() {
+fn rollback_beside_an_unrecorded_capture_of_a_corrupt_parent_keeps_the_vm_until_it_reads_intact() {
     // Without a working set, a restore succeeds before it reads the damaged pack.
     let mut config = ClusterConfig { host_count: 2, ..ClusterConfig::default() };
     config.engine.working_set_bytes = 0;
@@ -379,25 +430,20 @@ fn rollback_to_an_unrecorded_capture_of_a_corrupt_parent_keeps_the_vm_until_it_r
 }
 
 #[test]
-fn tombstone_shows_a_lost_delete() {
-    let is_log_lost = async |script: &Script| {
+fn lost_delete_is_replayed() {
+    let get_dead_reason = async |script: &Script| {
         script.create_idle_session(1).await;
         let images = copy_replica_disks(script);
         script.client.delete_session(&script.id, None).await.unwrap();
         restart_replicas(script, images).await;
-        script.cluster.world().sleep(Duration::from_secs(20)).await;
-        script
-            .cluster
-            .get_coordinator(Node::Replica(1))
-            .unwrap()
-            .read_state(ClusterState::is_log_lost)
+        script.wait_for_state(|state| state.get_counter_floor() > 0).await;
+        script.get_session().await.dead_reason
     };
-    assert_result(None, is_log_lost, true);
+    assert_result(None, get_dead_reason, Some(DeadReason::Deleted));
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
-fn hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host() {
+fn archive_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host() {
     let is_resumed = async |script: &Script| {
         let images = write_after_copy(script).await;
         script.cluster.world().sleep(Duration::from_millis(500)).await;
@@ -406,7 +452,6 @@ fn hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host() {
         script.resume_on_host(2).await.is_ok()
     };
     assert_result(None, is_resumed, false);
-    assert_result(Some("r14_log_check_ignores_silent_hosts"), is_resumed, true);
 }
 
 /// Copies the disks while the VM of a create or resume is starting, and writes the value 2 in that VM.
@@ -436,7 +481,7 @@ async fn write_after_copy_of_start(script: &Script) -> (Vec<DiskImage>, usize) {
 enum LostActivation {
     Create,
     Resume,
-    CheckpointWithoutHint,
+    Checkpoint,
     StoreOutage,
     DrainInStoreOutage,
     ErasedHostInStoreOutage,
@@ -450,7 +495,7 @@ fn starting_vm_that_has_run_is_not_replaced() {
     let variants = [
         Create,
         Resume,
-        CheckpointWithoutHint,
+        Checkpoint,
         StoreOutage,
         DrainInStoreOutage,
         ErasedHostInStoreOutage,
@@ -469,15 +514,12 @@ fn starting_vm_that_has_run_is_not_replaced() {
             let host_images =
                 [1, 2].map(|it| cluster.get_machine(Node::Host(it)).disk().take_image());
             let (images, number) = write_after_copy_of_start(script).await;
-            if variant == CheckpointWithoutHint {
+            if variant == Checkpoint {
                 script.save_checkpoint().await;
-                remove_start_hints(script);
             }
             let (host, host_id) = (Node::Host(number), cluster.get_host_id(number));
             cluster.cut_power(host);
-            cluster
-                .store()
-                .set_available(matches!(variant, Create | Resume | CheckpointWithoutHint));
+            cluster.store().set_available(matches!(variant, Create | Resume | Checkpoint));
             restart_replicas(script, images).await;
             if variant == DrainInStoreOutage {
                 script.client.drain_host(&host_id, Default::default()).await.ok();
@@ -495,7 +537,7 @@ fn starting_vm_that_has_run_is_not_replaced() {
             cluster.world().sleep(Duration::from_secs(30)).await;
             cluster.store().set_available(true);
             cluster.world().sleep(Duration::from_secs(30)).await;
-            (variant, script.client.get_overview().await.unwrap().is_log_lost)
+            (variant, script.has_begun_recovery())
         };
         assert_result(None, is_log_lost, (variant, true));
     }
@@ -582,18 +624,6 @@ fn time_in_which_registrations_are_refused_does_not_count_as_silence() {
     }
 }
 
-#[test]
-fn damaged_hint_blocks_no_resume() {
-    let read_value = async |script: &Script| {
-        script.create_idle_session(1).await;
-        let key = script.find_key(|key| key.contains("/hints/starts/"));
-        script.cluster.store().damage_object(&key, ObjectDamage::InvertedByte(6));
-        restart_replicas(script, Vec::new()).await;
-        script.read_value().await
-    };
-    assert_result(None, read_value, 1);
-}
-
 /// Requests a rollback, and disconnects before its VM starts. Returns after the rollback has ended.
 async fn abandon_rollback(script: &Script) {
     let (cluster, epoch) = (&script.cluster, Some(script.get_session().await.epoch));
@@ -613,6 +643,7 @@ async fn abandon_rollback(script: &Script) {
 enum Replacement {
     Restart,
     LaterBackup,
+    LaterBackupWithoutArchive,
     EarlierBackup,
     /// The caller of the first rollback has disconnected before its end.
     EarlierBackupAfterDisconnect,
@@ -621,7 +652,13 @@ enum Replacement {
 #[test]
 fn capture_that_a_rollback_has_discarded_never_returns() {
     use Replacement::*;
-    for replacement in [Restart, LaterBackup, EarlierBackup, EarlierBackupAfterDisconnect] {
+    for replacement in [
+        Restart,
+        LaterBackup,
+        LaterBackupWithoutArchive,
+        EarlierBackup,
+        EarlierBackupAfterDisconnect,
+    ] {
         let read_value = async |script: &Script| {
             let cluster = &script.cluster;
             let wait_for_loss = || {
@@ -660,6 +697,9 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
                 LaterBackup => {
                     script.restore_backup(script.client.export_backup().await.unwrap()).await
                 }
+                LaterBackupWithoutArchive => {
+                    script.import_backup(script.client.export_backup().await.unwrap()).await
+                }
                 EarlierBackup | EarlierBackupAfterDisconnect => script.restore_backup(backup).await,
             }
             cluster.world().sleep(Duration::from_secs(20)).await;
@@ -667,12 +707,14 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
             script.read_value().await
         };
         assert_result(None, read_value, 1);
-        assert_result(Some("r14_discarded_capture_returns"), read_value, 2);
+        // Only the importer looks for captures.
+        if let LaterBackupWithoutArchive = replacement {
+            assert_result(Some("r14_discarded_capture_returns"), read_value, 2);
+        }
     }
 }
 
 #[test]
-#[ignore = "its ordering predates the archived log, and is being ported to the replay"]
 fn rollback_is_not_served_until_the_store_has_its_hint() {
     let read_value = async |script: &Script| {
         let (cluster, store) = (&script.cluster, script.cluster.store());
@@ -711,15 +753,15 @@ fn rollback_is_not_served_until_the_store_has_its_hint() {
 }
 
 #[test]
-fn replay_of_an_earlier_log_keeps_the_later_record_hint() {
+fn lost_idle_timeout_is_replayed() {
     let get_recovered_timeout = async |script: &Script| {
         script.create_idle_session(1).await;
         script.client.set_idle_timeout(&script.id, Some(600)).await.unwrap();
         let images = copy_replica_disks(script);
         script.client.set_idle_timeout(&script.id, Some(86_400)).await.unwrap();
+        script.cluster.world().sleep(Duration::from_secs(1)).await;
         restart_replicas(script, images).await;
-        script.cluster.world().sleep(Duration::from_secs(10)).await;
-        script.restore_backup(script.client.export_backup().await.unwrap()).await;
+        script.finish_recovery().await;
         script.get_session().await.idle_timeout_seconds
     };
     assert_result(None, get_recovered_timeout, Some(86_400));
@@ -733,20 +775,15 @@ fn overview_shows_a_lost_log_and_a_recovery_that_has_a_quorum() {
             (overview.has_quorum(), overview.is_log_lost, overview.is_recovering)
         };
         let images = write_after_copy(script).await;
-        restart_replicas(script, images).await;
-        script.wait_for_state(ClusterState::is_log_lost).await;
-        let after_loss = get_conditions().await;
-        let backup = script.client.export_backup().await.unwrap();
         script.cluster.store().set_available(false);
-        let inspect_recovery = async {
-            script.cluster.world().sleep(Duration::from_secs(15)).await;
-            let conditions = get_conditions().await;
-            script.cluster.store().set_available(true);
-            conditions
-        };
-        let during_recovery = futures::join!(script.restore_backup(backup), inspect_recovery).1;
-        [after_loss, during_recovery, get_conditions().await]
+        restart_replicas(script, images).await;
+        let message = script.get_recovery_message().await;
+        assert!(message.contains("replays the archived log"), "{message}");
+        let during_recovery = get_conditions().await;
+        script.cluster.store().set_available(true);
+        assert_eq!(read_recovered_value(script).await, Current(2));
+        [during_recovery, get_conditions().await]
     };
-    let expected = [(true, true, false), (true, false, true), (true, false, false)];
+    let expected = [(true, true, true), (true, false, false)];
     assert_result(None, list_conditions, expected);
 }

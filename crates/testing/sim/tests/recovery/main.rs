@@ -11,5 +11,6 @@ mod integrity;
 mod inventories;
 mod lost_log;
 mod removals;
+mod replay;
 mod slow_store;
 mod support;

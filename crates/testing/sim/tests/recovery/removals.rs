@@ -139,8 +139,8 @@ fn failing_collection_is_counted() {
 }
 
 #[test]
-fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_restored() {
-    for is_restored in [false, true] {
+fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_imported() {
+    for (is_restored, is_imported) in [(false, false), (true, false), (false, true)] {
         let count_objects = async |script: &Script| {
             let count_after_sweeps = async || {
                 script.cluster.world().sleep(3 * script.cluster.config().sweep_interval).await;
@@ -152,13 +152,15 @@ fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_resto
             let template = script.upload_template(1).await;
             if is_restored {
                 script.restore_backup(backup).await;
+            } else if is_imported {
+                script.import_backup(backup).await;
             }
             script.upload_template(2).await;
             let unregistered_counts = count_after_sweeps().await;
             script.client.register_template(&template).await.unwrap();
             (unregistered_counts, count_after_sweeps().await)
         };
-        assert_result(None, count_objects, ([2, 2], [2, if is_restored { 2 } else { 0 }]));
+        assert_result(None, count_objects, ([2, 2], [2, if is_imported { 2 } else { 0 }]));
     }
 }
 

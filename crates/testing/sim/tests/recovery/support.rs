@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_client::{Client, ClientError};
-use sandplane_lifecycle::{
-    ClusterState, HostState, SessionId, SessionState, SnapshotOrigin, VmSize,
-};
+use sandplane_lifecycle::{ClusterState, SessionId, SessionState, SnapshotOrigin, VmSize};
 use sandplane_protocol::api::{CreateSession, ResumeSession, Session, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_protocol::host_stream::{HostMessage, HostRequest};
@@ -22,6 +20,13 @@ use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 const SEED_COUNT: u64 = 3;
 pub(crate) const RETENTION: Duration = Duration::from_secs(60);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The value that a client reads, and whether it had to accept a rollback first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Value {
+    Current(u8),
+    AfterConsent(u8),
+}
 
 /// A cluster of two hosts, and the session `id`.
 pub(crate) struct Script {
@@ -66,6 +71,7 @@ pub(crate) fn run_script_with_config<T>(
         let report = simulation.run_past_violations(async |cluster| {
             cluster.wait_until_ready(WAIT_TIMEOUT).await;
             cluster.create_client_engine().await;
+            cluster.wait_for_first_segment().await;
             let client = cluster.create_client(cluster.client_runtime());
             let script = Script { cluster: cluster.clone(), client, id: "s".parse().unwrap() };
             result = Some(steps(&script).await);
@@ -178,11 +184,67 @@ impl Script {
 
     pub(crate) async fn restore_backup(&self, backup: Bytes) {
         self.cluster.restore_backup(backup);
-        self.wait_for_state(|state| {
-            state.recovery_phase().is_none()
-                && state.hosts().any(|it| it.state() == HostState::Ready)
+        self.finish_recovery().await;
+    }
+
+    /// Like [`Self::restore_backup`], without the archived log.
+    pub(crate) async fn import_backup(&self, backup: Bytes) {
+        self.cluster.import_backup(backup);
+        self.finish_recovery().await;
+    }
+
+    /// Gives up the stopped hosts, and waits until rollbacks are allowed.
+    pub(crate) async fn finish_recovery(&self) {
+        let confirm_losses = async {
+            loop {
+                self.cluster.world().sleep(Duration::from_secs(1)).await;
+                self.cluster.confirm_stopped_hosts_lost(&self.client).await;
+            }
+        };
+        let wait = self.wait_for_state(|state| {
+            state.get_counter_floor() > 0 && state.get_former_lease_duration().is_none()
+        });
+        futures::future::select(std::pin::pin!(wait), std::pin::pin!(confirm_losses)).await;
+    }
+
+    /// Returns whether any replica has begun or finished a recovery.
+    pub(crate) fn has_begun_recovery(&self) -> bool {
+        let mut coordinators =
+            self.cluster.list_replicas().filter_map(|node| self.cluster.get_coordinator(node));
+        coordinators.any(|coordinator| {
+            coordinator.read_state(|state| {
+                state.recovery_phase().is_some() || state.get_counter_floor() > 0
+            })
         })
-        .await;
+    }
+
+    /// Reads the session's value, after accepting a rollback if one is required.
+    pub(crate) async fn read_with_consent(&self) -> Value {
+        if !self.get_session().await.rollback_required {
+            return Value::Current(self.read_value().await);
+        }
+        self.accept_rollback().await.unwrap();
+        Value::AfterConsent(self.read_value().await)
+    }
+
+    /// Returns the message of the problem that `fleet status` shows for a recovery after 20 s.
+    pub(crate) async fn get_recovery_message(&self) -> String {
+        self.cluster.world().sleep(Duration::from_secs(20)).await;
+        let mut problems = self.client.get_overview().await.unwrap().problems.into_iter();
+        problems
+            .find(|problem| problem.code == "recovering")
+            .expect("a recovery is in progress")
+            .message
+    }
+
+    /// Sets whether later commands stay in the tail, because no replica can write to the store.
+    pub(crate) async fn set_archive_stalled(&self, is_stalled: bool) {
+        if is_stalled {
+            self.cluster.world().sleep(Duration::from_secs(2)).await;
+        }
+        for replica in self.cluster.list_replicas() {
+            self.cluster.store().set_writes_denied(self.cluster.get_machine(replica), is_stalled);
+        }
     }
 
     /// Restarts both agents, and drops each inventory until the network's filter is replaced.

@@ -63,13 +63,10 @@ impl Collector<'_> {
                 node.propose(CatalogCommand::AddTemplate(template)).await??;
                 engine.delete_template_upload(keys).await?;
             }
-            // A registration that only the store has shows a loss of the log that is not detected yet.
-            None if has_stopped
-                && engine.read_template_records(|recorded| recorded == name).await?.is_empty() =>
-            {
+            None if has_stopped => {
                 node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await??;
                 tracing::info!(template = %name, upload_id, "deleting an upload that was never registered");
-                engine.delete_abandoned_upload(name, *upload_id, keys).await?;
+                engine.delete_template_upload(keys).await?;
             }
             _ => {}
         }

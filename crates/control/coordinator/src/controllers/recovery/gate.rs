@@ -1,16 +1,15 @@
 //! The answers of [`RecoveryGate`].
 
-use std::collections::BTreeSet;
-
 use futures::future::BoxFuture;
-use sandplane_lifecycle::{ClusterState, HostId, LogIndex, StoreId};
+use sandplane_lifecycle::{ClusterState, LogIndex, StoreId};
 use sandplane_protocol::ApiError;
 use sandplane_protocol::node::HostIdentity;
 
 use super::store_witnesses::check_replica_store;
-use super::{log_check, store_move, store_witnesses, wait_for_engine};
+use super::{store_move, store_witnesses, wait_for_engine};
 use crate::gate::RecoveryGate;
 use crate::hosts::check_log_loss;
+use crate::log_comparison::ComparisonStage;
 use crate::node::Node;
 
 impl RecoveryGate for Node {
@@ -19,35 +18,17 @@ impl RecoveryGate for Node {
         sender: &'a HostIdentity,
         applied_index: LogIndex,
     ) -> BoxFuture<'a, Result<(), ApiError>> {
-        // The heartbeat does not count for a check that begins after this call.
-        let log_check = self.get_log_check();
-        Box::pin(async move {
-            check_log_loss(self, sender, applied_index).await?;
-            log_check.record_heartbeat(&sender.host);
-            Ok(())
-        })
+        Box::pin(check_log_loss(self, sender, applied_index))
     }
 
     fn may_replace_starting_vms(&self) -> bool {
-        self.get_log_check().may_replace_starting_vms()
-    }
-
-    fn has_unchecked_restore(&self, host: &HostId) -> bool {
-        log_check::has_unchecked_restore(self, host)
-    }
-
-    fn list_blocked_hosts(&self) -> BTreeSet<HostId> {
-        log_check::list_blocked_hosts(self)
+        self.get_comparison_stage() > ComparisonStage::Hosts
     }
 
     fn has_whole_log(&self) -> bool {
         // The check's stage is read first, because it finishes only after a loss is committed.
-        self.get_log_check().is_finished()
-            && self.read(|state| {
-                state.get_counter_floor() == 0
-                    && !state.is_log_lost()
-                    && state.recovery_phase().is_none()
-            })
+        self.get_comparison_stage() == ComparisonStage::Finished
+            && self.read(ClusterState::has_whole_history)
     }
 
     fn has_cluster_store(&self) -> BoxFuture<'_, bool> {

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_archive::{Archive, ArchiveEnd, ArchiveError};
+use sandplane_archive::{Archive, ArchiveError};
 use sandplane_lifecycle::{
     BindingBasis, ClusterState, SnapshotOrigin, StoreCommand, StoreId, TimelineId,
 };
@@ -163,6 +163,10 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
         node.propose(StoreCommand::AbandonTimeline(timeline)).await?.ok();
         state = node.read(Clone::clone);
     }
+    if state.is_replaying() && state.is_refusing_hosts() && state.get_archived_timeline().is_none()
+    {
+        return Err(ErrorCode::Unavailable.with_message("the recovery opens the timeline").into());
+    }
     let mut basis = BindingBasis::Marker;
     if !has_marker(state.store_id()).await? {
         end_move_check();
@@ -224,11 +228,6 @@ async fn record_address(
     Ok(())
 }
 
-/// Returns a random id that can replace that of `state`.
-pub(crate) fn generate_store_id(node: &Node, state: &ClusterState) -> StoreId {
-    generate_timeline(node, state.store_id())
-}
-
 /// Returns a random timeline that is later than `predecessor`.
 pub(crate) fn generate_timeline(node: &Node, predecessor: Option<TimelineId>) -> TimelineId {
     // 53 bits are exact in every JSON parser.
@@ -239,26 +238,6 @@ pub(crate) fn generate_timeline(node: &Node, predecessor: Option<TimelineId>) ->
 pub(crate) async fn get_archived_log(node: &Node) -> &Archive {
     super::wait_for_engine(node).await;
     node.archived_log.get().expect("it is set before the engine")
-}
-
-/// Opens `timeline` after `end` in this replica's store, which fences the former writer, and commits that.
-#[allow(dead_code, reason = "the replay follows in its own commit")]
-pub(crate) async fn open_timeline(
-    node: &Node,
-    end: Option<&ArchiveEnd>,
-    timeline: TimelineId,
-    basis: BindingBasis,
-) -> Result<ArchiveEnd, BindingError> {
-    let (former, engine) = (node.read(ClusterState::store_id), super::wait_for_engine(node).await);
-    let addresses = find_replica_witnesses(node, engine).await?;
-    engine.write_cluster_marker(timeline).await?;
-    let opening = get_archived_log(node).await.open_timeline(end, timeline).await?;
-    node.propose(StoreCommand::OpenTimeline { former, timeline, addresses, basis })
-        .await?
-        .map_err(|_| {
-            ErrorCode::Unavailable.with_message("another replica has opened a timeline first")
-        })?;
-    Ok(opening)
 }
 
 /// Fails unless a store that lacks the marker of the id of `state` holds what `state` records.

@@ -32,6 +32,6 @@ impl ArchiveCommand {
 
 impl SubjectCommand for ArchiveCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
-        phase == RecoveryPhase::Adopting
+        phase.admits_reports()
     }
 }

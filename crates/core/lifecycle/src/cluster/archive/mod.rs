@@ -49,6 +49,11 @@ struct UnarchivedSave {
 }
 
 impl ClusterState {
+    /// Returns an index up to which the log was archived before this state.
+    pub fn get_confirmed_archive_index(&self) -> LogIndex {
+        self.archive.confirmed_index
+    }
+
     /// Returns the lowest index of a recorded snapshot that is not known to be archived.
     pub fn get_first_unarchived_save(&self) -> Option<LogIndex> {
         self.archive.unarchived_saves.get_min().map(|(index, _)| *index)

@@ -141,11 +141,11 @@ impl SubjectCommand for HostCommand {
             | Self::DegradeLease { .. }
             | Self::RenewLease(_)
             | Self::RecordSilence { .. }
-            | Self::ReportInventory { .. } => phase != RecoveryPhase::Restored,
+            | Self::ReportInventory { .. } => phase.admits_hosts(),
             Self::ConfirmLost(..) => {
-                phase != RecoveryPhase::Restored && rules >= RulesVersion::Version4
+                phase.awaits_evidence() || (phase.admits_hosts() && rules >= RulesVersion::Version4)
             }
-            Self::Report { .. } => phase == RecoveryPhase::Adopting,
+            Self::Report { .. } => phase.admits_reports(),
             _ => false,
         }
     }

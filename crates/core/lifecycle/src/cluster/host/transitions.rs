@@ -167,6 +167,9 @@ impl Transaction<'_> {
         id: &HostId,
         incarnation: Incarnation,
     ) -> Result<(), Refusal> {
+        if self.state.recovery_phase.is_some_and(crate::RecoveryPhase::awaits_evidence) {
+            return self.give_up_evidence(id, incarnation);
+        }
         let lease = self.require_lease(id, incarnation)?;
         if lease.state == LeaseState::Live {
             return Err(Refusal::HostAlive(id.clone()));

@@ -112,7 +112,7 @@ impl Transaction<'_> {
             if !options.allow_rollback || options.epoch != Some(session.epoch) {
                 return Err(Refusal::RollbackRequired(session.epoch));
             }
-            self.state.check_vms_adopted(session)?;
+            self.state.check_recovered_rollback(session)?;
             self.accept_adopted_vm(session, options.epoch);
         }
         options.epoch.map_or(Ok(()), |epoch| session.check_epoch(epoch))?;

@@ -186,9 +186,17 @@ impl ClusterState {
         Some(if is_damage_only_cause { DeadReason::SnapshotCorrupt } else { reason })
     }
 
+    /// Refuses a rollback that could give up a VM of the former cluster unseen, or while it runs.
+    pub(crate) fn check_recovered_rollback(&self, session: &Session) -> Result<(), Refusal> {
+        if self.recovery.former_lease_duration.is_some() {
+            return Err(Refusal::AwaitingFormerLeases);
+        }
+        self.check_vms_adopted(session)
+    }
+
     /// Refuses the rollback of a recovered session while a host that holds a lease may have a newer
     /// VM of it, which the rollback would give up.
-    pub(crate) fn check_vms_adopted(&self, session: &Session) -> Result<(), Refusal> {
+    fn check_vms_adopted(&self, session: &Session) -> Result<(), Refusal> {
         if !session.is_unverified || self.rules_version < RulesVersion::Version4 {
             return Ok(());
         }

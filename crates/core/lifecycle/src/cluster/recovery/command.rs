@@ -5,14 +5,14 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, EventCause, FoundManifest, RecoveryPhase, RecoveryStep, Refusal, RulesVersion,
-    SearchResult, SessionId, SnapshotId,
+    ClusterState, EventCause, FoundManifest, RecoveryPhase, RecoveryStep, Refusal, ReplayStep,
+    RulesVersion, SearchResult, SessionId, SnapshotId,
 };
 
 /// A command of the recovery from a backup or a lost log.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub enum RecoveryCommand {
-    /// Advances the recovery from a backup.
+    /// Advances the importer.
     #[tag(1)]
     Recover(RecoveryStep),
     /// Records a saved snapshot's manifest, which the recovery from a backup could not read.
@@ -39,12 +39,16 @@ pub enum RecoveryCommand {
     /// Notes a manifest that lost commands may have recorded, so that a rollback does not skip it.
     #[tag(5)]
     NoteUnrecordedCapture(SessionId, SnapshotId),
+    /// Advances the recovery from the archived log.
+    #[tag(6)]
+    Replay(ReplayStep),
 }
 
 impl RecoveryCommand {
     pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
         match self {
             Self::Recover(step) => transaction.apply_recovery_step(step),
+            Self::Replay(step) => transaction.apply_replay_step(step),
             Self::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),
             Self::RecordLateSearch { session, unix_millis, result } => {
                 transaction.record_late_search(&session, result, unix_millis)
@@ -61,15 +65,17 @@ impl SubjectCommand for RecoveryCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
         match self {
             // Each step checks the phase itself.
-            Self::Recover(_) => true,
-            Self::RecordLostLog(_) => phase != RecoveryPhase::Restored,
+            Self::Recover(_) | Self::Replay(_) => true,
+            Self::RecordLostLog(_) => phase.admits_hosts(),
             _ => false,
         }
     }
 
     fn get_cause(&self, _: &ClusterState) -> EventCause {
         match self {
-            Self::Recover(_) | Self::RecordLateSearch { .. } => EventCause::BackupRestored,
+            Self::Recover(_) | Self::Replay(_) | Self::RecordLateSearch { .. } => {
+                EventCause::BackupRestored
+            }
             _ => EventCause::Other,
         }
     }

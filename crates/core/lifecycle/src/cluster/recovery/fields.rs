@@ -1,10 +1,13 @@
 //! The replicated fields of recovery.
 
+use std::time::Duration;
+
 use imbl::{OrdMap, OrdSet};
 use sandplane_encoding::Numbered;
 
 use super::record_hint::Rollback;
 use super::recovered_spec::RecoveredPlatform;
+use super::replay::ReplayProgress;
 use crate::cluster::session::Placement;
 use crate::{LogIndex, RecordHint, SessionId, SnapshotId, VmId};
 
@@ -31,6 +34,9 @@ pub(crate) struct SessionFields {
     pub(crate) deferred_retirements: Vec<Placement>,
     #[tag(7)]
     pub(crate) last_rollback: Option<Rollback>,
+    /// Whether only replays of a whole archive have made it unverified.
+    #[tag(8)]
+    pub(crate) has_all_saves: bool,
 }
 
 /// Part of each host's record.
@@ -53,4 +59,15 @@ pub(crate) struct ClusterFields {
     /// The hints that the latest restore has read, and whose sessions no manifest or VM has shown yet.
     #[tag(2)]
     pub(crate) unapplied_hints: OrdMap<SessionId, RecordHint>,
+    #[tag(3)]
+    pub(crate) replay: ReplayProgress,
+    /// Keeps the indexes of a new Raft group above those of the replayed log.
+    #[tag(4)]
+    pub(crate) index_offset: u64,
+    /// Set from the conclusion of a replay until the former cluster's leases have expired.
+    #[tag(5)]
+    pub(crate) former_lease_duration: Option<Duration>,
+    /// The latest counter floor up to which each recovery has replayed a whole archive.
+    #[tag(6)]
+    pub(crate) whole_history_floor: u64,
 }

@@ -1,16 +1,13 @@
-//! Stopping a cluster whose replicas have lost committed commands.
+//! Noticing that the replicas have lost committed commands.
 //!
-//! Any record may then be stale: an idle session may have a newer snapshot, and a starting VM may have
-//! run. So until a restore no VM starts, runs or is retired, and no object is collected.
-
-use std::sync::Arc;
+//! Any record may then be stale, so a recovery begins. Before version 5 the cluster only stopped.
 
 use sandplane_testpoint::is_bug_planted;
 
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Command, DeadReason, Host, HostId, Incarnation, LogIndex, RecoveryCommand,
-    RecoveryPhase, Refusal, Session, SessionId, SnapshotId, VmId,
+    ClusterState, Command, DeadReason, HostId, Incarnation, LogIndex, RecoveryCommand,
+    RecoveryPhase, Refusal, Session, SessionId, SnapshotId,
 };
 
 impl ClusterState {
@@ -24,11 +21,6 @@ impl ClusterState {
         self.counter_floor
     }
 
-    /// Returns whether `host`'s current incarnation may follow assignments that the log has lost.
-    pub fn is_registered_before_log_loss(&self, host: &Host) -> bool {
-        Some(host.lease_index) < self.recovery.lost_log_index
-    }
-
     /// Returns the command to commit if an agent has an `incarnation` or an `applied_index` that this
     /// state, which must be linearizable, never issued.
     pub fn detect_lost_log(
@@ -40,46 +32,11 @@ impl ClusterState {
         let is_ahead = self.get_host(id).is_none_or(|host| {
             (incarnation, applied_index) > (host.incarnation, host.assignment_index)
         });
-        let is_new = !self.is_log_lost() && !self.is_incarnation_before_restore(incarnation);
+        let is_new = !self.is_log_lost()
+            && !self.is_refusing_hosts()
+            && !self.is_incarnation_before_restore(incarnation);
         (is_ahead && is_new && !is_bug_planted("r14_lost_log_is_ignored"))
             .then_some(Command::Recovery(RecoveryCommand::RecordLostLog(self.counter_floor)))
-    }
-
-    /// Returns the command to commit if this state never assigned `vm` of session `id`, which an object
-    /// in the store names. The state must have been read linearizably after that object.
-    pub fn detect_unissued_vm(&self, id: &SessionId, vm: VmId) -> Option<Command> {
-        let record = self.get_record(id);
-        let epoch = record.map(|it| it.epoch.max(it.alarm_epoch.unwrap_or_default()));
-        // A record that is not visible may replace a removed one.
-        let removed_epoch = self.get_session(id).is_none().then_some(self.removals.max_epoch);
-        let max_epoch = epoch.max(removed_epoch).unwrap_or_default().0.max(self.counter_floor);
-        (vm.0 > max_epoch && !self.is_log_lost() && self.recovery_phase.is_none())
-            .then_some(Command::Recovery(RecoveryCommand::RecordLostLog(self.counter_floor)))
-    }
-
-    /// Like [`Self::detect_unissued_vm`], for a `vm` that its host was told to run. This state must
-    /// have activated it too.
-    pub fn detect_unactivated_vm(&self, id: &SessionId, vm: VmId) -> Option<Command> {
-        let is_starting = |session: Arc<Session>| {
-            session.starting.as_ref().is_some_and(|starting| starting.placement.vm == vm)
-        };
-        let is_lost = self.get_record(id).is_some_and(is_starting)
-            && !self.is_log_lost()
-            && self.recovery_phase.is_none();
-        is_lost
-            .then_some(Command::Recovery(RecoveryCommand::RecordLostLog(self.counter_floor)))
-            .or_else(|| self.detect_unissued_vm(id, vm))
-    }
-
-    /// Returns the command to commit if session `id` exists, although a cluster with `counter_floor` has
-    /// stored its delete. The state must have been read linearizably after that tombstone.
-    pub fn detect_lost_delete(&self, id: &SessionId, counter_floor: u64) -> Option<Command> {
-        let is_live = self.get_session(id).is_some_and(|it| it.deleted_at_epoch.is_none());
-        (is_live
-            && counter_floor == self.counter_floor
-            && !self.is_log_lost()
-            && self.recovery_phase.is_none())
-        .then_some(Command::Recovery(RecoveryCommand::RecordLostLog(self.counter_floor)))
     }
 
     /// Refuses all but what hosts need to register and to raise their sessions' alarms.
@@ -137,6 +94,9 @@ impl Transaction<'_> {
         }
         let index = self.index();
         self.state.recovery.lost_log_index.get_or_insert(index);
+        if self.state.has_version5_rules() {
+            self.state.start_replay();
+        }
         Ok(())
     }
 }

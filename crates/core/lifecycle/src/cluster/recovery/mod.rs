@@ -1,10 +1,9 @@
-//! Continuing from a backup.
+//! Recovering a cluster whose coordinators have lost their state.
 //!
-//! The lost cluster kept running after the backup, so every record may be stale. Recovery raises
-//! all counters above those that it can have issued, and rebuilds the sessions from the object
-//! store and from the VMs that hosts still have. None of that is provably current: a later VM may
-//! have acknowledged writes and left no trace. So every session stays *unverified*, and thereby
-//! `rollback_required`, until a client accepts what was found.
+//! [`replay`] continues from the archived log. The *importer* is for a bucket without one: it rebuilds the
+//! sessions of a backup from the store's listings and from the hosts' VMs, none of which is provably
+//! current. A session that may have had a later VM is *unverified*, and thereby `rollback_required`, until
+//! a client accepts what was found. Both raise all counters above those that the lost cluster can have issued.
 
 pub(crate) mod adoption;
 pub(crate) mod backup_check;
@@ -13,6 +12,7 @@ mod fields;
 pub(crate) mod lost_log;
 pub(crate) mod record_hint;
 pub(crate) mod recovered_spec;
+pub(crate) mod replay;
 pub(crate) mod reported_records;
 pub(crate) mod search;
 
@@ -46,7 +46,8 @@ const MAX_UNIX_MICROS: u64 = (1 << 53) - (1 << 48);
 /// No cluster has issued a higher epoch, whatever a host reports.
 pub(crate) const MAX_ISSUED_EPOCH: Epoch = Epoch(MAX_UNIX_MICROS + (1 << 47));
 
-/// A step of the recovery. Clients are refused until the last has ended.
+/// A step of a recovery. Clients are refused until the last has ended. Each recovery begins with
+/// [`Self::Loading`]; only the importer has the first three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryPhase {
     /// The state is a backup, and no host is accepted.
@@ -58,6 +59,32 @@ pub enum RecoveryPhase {
     },
     /// Hosts report the lost cluster's VMs, before any client can roll their sessions back.
     Adopting,
+    /// The state is a backup or has lost commands, and the archive is being replayed.
+    Loading,
+    /// The state is the archive's. The hosts confirm its end, and a new timeline is opened there.
+    Fencing,
+    /// The hosts stop following the former timeline, and describe their VMs.
+    Surveying,
+    /// The state is recovered. The agents remain witnesses until it is archived.
+    Archiving,
+    /// The agents exit, register again and report their VMs.
+    Reconnecting,
+}
+
+impl RecoveryPhase {
+    /// Returns whether hosts may register, and hold leases.
+    pub(crate) fn admits_hosts(self) -> bool {
+        matches!(self, Self::Reconciling { .. }) || self.admits_reports()
+    }
+
+    /// Returns whether hosts' reports apply.
+    pub fn admits_reports(self) -> bool {
+        matches!(self, Self::Adopting | Self::Reconnecting)
+    }
+
+    pub(crate) fn awaits_evidence(self) -> bool {
+        matches!(self, Self::Fencing | Self::Surveying)
+    }
 }
 
 /// A command that is valid in one [`RecoveryPhase`].
@@ -119,7 +146,18 @@ pub struct FoundSnapshot {
 }
 
 impl ClusterState {
-    /// Marks a state that was read from a backup.
+    /// Returns whether a recovery needs the agents as witnesses, so that none may be answered or fenced.
+    pub fn is_refusing_hosts(&self) -> bool {
+        self.recovery_phase.is_some_and(|phase| !phase.admits_hosts())
+    }
+
+    /// Returns whether a recovery is in progress that has not turned to the importer.
+    pub fn is_replaying(&self) -> bool {
+        use RecoveryPhase::{Adopting, Reconciling, Restored};
+        !matches!(self.recovery_phase, None | Some(Restored | Reconciling { .. } | Adopting))
+    }
+
+    /// Begins the importer's first phase, in which each earlier release began a recovery.
     pub fn mark_restored(&mut self) {
         self.recovery_phase = Some(RecoveryPhase::Restored);
         self.store.backup_store_id = self.store_id();
@@ -184,7 +222,7 @@ impl ClusterState {
 
 impl Transaction<'_> {
     pub(crate) fn apply_recovery_step(&mut self, step: RecoveryStep) -> Result<(), Refusal> {
-        self.state.recovery_phase = match (self.state.recovery_phase, step) {
+        let phase = match (self.state.recovery_phase, step) {
             (
                 Some(RecoveryPhase::Restored),
                 RecoveryStep::Begin { unix_micros, lease_duration },
@@ -236,6 +274,7 @@ impl Transaction<'_> {
             }
             _ => return Err(Refusal::StaleObservation),
         };
+        self.set_recovery_phase(phase);
         Ok(())
     }
 
@@ -287,7 +326,7 @@ impl Transaction<'_> {
             (extension.idle_timeout_generation, extension.reboot_count) =
                 (Generation(floor), floor);
             (extension.recovery.adopted_vm, extension.recovery.awaited_vm) = (None, None);
-            extension.recovery.read_capture = None;
+            (extension.recovery.read_capture, extension.recovery.has_all_saves) = (None, false);
             extension.recovery.deferred_retirements.clear();
         }
     }

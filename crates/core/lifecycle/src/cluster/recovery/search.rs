@@ -64,6 +64,11 @@ impl Session {
         self.is_unverified
     }
 
+    /// Returns whether it is unverified, and the store may have a saved snapshot that its record lacks.
+    pub fn needs_search(&self) -> bool {
+        self.is_unverified && !self.extension().recovery.has_all_saves
+    }
+
     /// Returns whether the capture `id` is of this session, newer than its saved snapshot, and not
     /// discarded by a rollback.
     pub fn is_newer_capture(&self, id: SnapshotId) -> bool {

@@ -117,7 +117,7 @@ impl SessionCommand {
 
 impl SubjectCommand for SessionCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
-        matches!(self, Self::RecordLookup { .. }) && phase != RecoveryPhase::Restored
+        matches!(self, Self::RecordLookup { .. }) && phase.admits_hosts()
     }
 
     fn get_cause(&self, state: &ClusterState) -> EventCause {

@@ -140,7 +140,7 @@ impl Transaction<'_> {
             if !options.allow_rollback || !is_current {
                 return Err(Refusal::RollbackRequired(session.epoch));
             }
-            self.state.check_vms_adopted(session)?;
+            self.state.check_recovered_rollback(session)?;
             if !session.has_leased_vm() {
                 return self.roll_back(session, options);
             }

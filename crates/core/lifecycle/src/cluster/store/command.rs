@@ -70,7 +70,7 @@ impl StoreCommand {
 impl SubjectCommand for StoreCommand {
     fn is_allowed_in(&self, phase: RecoveryPhase, _: RulesVersion) -> bool {
         match self {
-            Self::ConfirmStore(_) => phase != RecoveryPhase::Restored,
+            Self::ConfirmStore(_) => phase.admits_hosts(),
             Self::SealTimeline(_) => false,
             Self::RecordAddresses(..) | Self::OpenTimeline { .. } | Self::AbandonTimeline(_) => {
                 true

@@ -92,7 +92,11 @@ impl ClusterState {
 
     /// Returns the timeline whose archive must get the commands, unless the state is not complete yet.
     pub fn get_archived_timeline(&self) -> Option<TimelineId> {
-        if self.has_version5_rules() && self.recovery_phase.is_none() {
+        let is_complete = matches!(
+            self.recovery_phase,
+            None | Some(RecoveryPhase::Archiving | RecoveryPhase::Reconnecting)
+        );
+        if self.has_version5_rules() && is_complete && !self.is_log_lost() {
             self.store_id()
         } else {
             None
@@ -134,7 +138,9 @@ impl ClusterState {
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {
-        self.recovery_phase.is_some() && self.store_id() == self.store.backup_store_id
+        self.recovery_phase.is_some()
+            && !self.is_replaying()
+            && self.store_id() == self.store.backup_store_id
     }
 
     /// Returns the current id, if a recovery has bound the store and the hosts have not confirmed it.
@@ -177,6 +183,7 @@ impl ClusterState {
             self.store.replaced_store_ids.extend(self.store.store_id.replace(timeline));
             self.store.store_addresses.clear();
             self.store.seal_index = None;
+            self.recovery.replay.timeline = (basis == BindingBasis::Replay).then_some(timeline);
             if basis != BindingBasis::Marker {
                 self.store.is_store_accepted = basis == BindingBasis::Acceptance;
             }

@@ -1,0 +1,200 @@
+//! Comparing the log with the hosts and the archive, after several replicas have restarted together.
+//!
+//! A replica that restarts learns from its peers how far the log reaches. If two or all restart, only the
+//! hosts and the archive can show that their disks were rolled back, which starts a recovery. A replica
+//! that kept running can lack the same commands, so each joint restart begins a new comparison.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
+use sandplane_lifecycle::{ClusterState, Host, LeaseState, RecoveryCommand, Refusal};
+use sandplane_protocol::node::LogPosition;
+use sandplane_protocol::rpc::Rpc;
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_testpoint::record_coverage;
+use serde::{Deserialize, Serialize};
+
+use super::evidence::collect_evidence;
+use super::store_binding::get_archived_log;
+use crate::archive_progress::ArchiveCondition;
+use crate::gate::RecoveryGate;
+use crate::log_comparison::ComparisonStage;
+use crate::node::Node;
+use crate::peers::PeerQuery;
+
+const HOST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Asks how far a replica or its peers have compared the log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetComparisonStage;
+
+impl Rpc for GetComparisonStage {
+    const PATH: &'static str = "/node/v5/comparison-stage";
+    type Reply = ComparisonStage;
+}
+
+impl PeerQuery for GetComparisonStage {
+    fn answer(&self, node: &Node) -> ComparisonStage {
+        // Until it has caught up, a replica can hold a stage from before a joint restart.
+        if node.replica.has_caught_up() {
+            node.get_comparison_stage()
+        } else {
+            ComparisonStage::Hosts
+        }
+    }
+}
+
+/// Runs a comparison after the start, after each joint restart, and whenever the archiver finds a
+/// difference. It never returns.
+pub(crate) async fn run_log_comparisons(node: &Node) {
+    loop {
+        let restart_count = node.replica.get_joint_recovery_count();
+        let compare = async {
+            finish_comparison(node, restart_count).await;
+            loop {
+                node.archive
+                    .wait_for_condition(|condition| condition == ArchiveCondition::Diverged)
+                    .await;
+                compare_with_archive(node).await.ok();
+                node.runtime.sleep(ARCHIVE_POLL_INTERVAL).await;
+            }
+        };
+        select(pin!(node.replica.wait_for_joint_recovery(restart_count)), pin!(compare)).await;
+    }
+}
+
+/// If only this replica has restarted, a peer ends the comparison at once.
+async fn finish_comparison(node: &Node, restart_count: u64) {
+    // Before the quorum returns, a peer may not know of the joint restart.
+    while restart_count > 0
+        && !(node.replica.has_caught_up() && node.replica.read_barrier().await.is_ok())
+    {
+        node.runtime.sleep(HOST_POLL_INTERVAL).await;
+    }
+    let advance = |stage| node.log_comparison.advance(restart_count, stage);
+    let follow_peer = async |url: &String| {
+        let client = node.create_replica_client();
+        loop {
+            if let Ok(stage) =
+                client.call(url, &GetComparisonStage, node.config.timeouts.lease_duration).await
+            {
+                advance(stage);
+            }
+            node.runtime.sleep(HOST_POLL_INTERVAL).await;
+        }
+    };
+    let config = &node.config.replica;
+    let peer_urls = config.peers.iter().filter(|(id, _)| **id != config.id).map(|(_, url)| url);
+    let follow_peers = futures::future::join_all(Vec::from_iter(peer_urls.map(follow_peer)));
+    let compare_hosts = async {
+        compare_with_hosts(node).await;
+        advance(ComparisonStage::Archive);
+    };
+    let compare_archive = async {
+        // A peer that has kept running usually ends the comparison within this delay.
+        node.runtime.sleep(HOST_POLL_INTERVAL).await;
+        while let Err(error) = compare_with_archive(node).await {
+            tracing::warn!(%error, "cannot compare the log with the archive");
+            node.runtime.sleep(ARCHIVE_POLL_INTERVAL).await;
+        }
+    };
+    let compare = async {
+        futures::join!(compare_hosts, compare_archive);
+        advance(ComparisonStage::Finished);
+    };
+    let work = async { futures::join!(follow_peers, compare) };
+    select(pin!(node.wait_for_comparison_stage(ComparisonStage::Finished)), pin!(work)).await;
+}
+
+/// Returns once the leader has compared the position of each `Live` host with the log, or a silent one
+/// is due to be suspect. No command is committed meanwhile, so a lost index is not issued again.
+async fn compare_with_hosts(node: &Node) {
+    let (mut compared_hosts, mut deadline) = (BTreeSet::new(), None);
+    while node.get_comparison_stage() == ComparisonStage::Hosts {
+        if node.is_leader()
+            && let Ok(state) = node.read_linearizable(Clone::clone).await
+        {
+            let timeout = node.config.timeouts.silence_before(LeaseState::Suspect);
+            let is_overdue =
+                *deadline.get_or_insert(node.runtime.now() + timeout) <= node.runtime.now();
+            let is_awaited = |host: &Host| {
+                host.lease().state == LeaseState::Live && !compared_hosts.contains(host.id())
+            };
+            // A recovery asks the hosts itself.
+            if state.is_refusing_hosts() || is_overdue || !state.hosts().any(is_awaited) {
+                return;
+            }
+            let answers = collect_evidence(node, &state, is_awaited, None, 1).await;
+            let positions =
+                Vec::from_iter(answers.values().filter_map(|evidence| evidence.position.as_ref()));
+            let is_behind = |state: &ClusterState| {
+                positions.iter().any(|position| is_position_lost(node, state, position))
+            };
+            if !answers.is_empty() && record_loss(node, "a host", is_behind).await.is_ok() {
+                compared_hosts.extend(answers.into_keys());
+                continue;
+            }
+        }
+        node.runtime.sleep(HOST_POLL_INTERVAL).await;
+    }
+}
+
+fn is_position_lost(node: &Node, state: &ClusterState, position: &LogPosition) -> bool {
+    let LogPosition { identity, applied_index, log } = position;
+    let has_later_commit = log.timeline.is_some()
+        && log.timeline == state.store_id()
+        && log.commit_index > node.replica.get_status().applied_index;
+    has_later_commit
+        || state.detect_lost_log(&identity.host, identity.incarnation, *applied_index).is_some()
+}
+
+async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
+    let state = node.read_linearizable(Clone::clone).await?;
+    let is_cluster_new = node.replica.has_joined_new_group()
+        && !node.log_comparison.has_finished_before()
+        && state.get_session_id_at(0).is_none();
+    if is_cluster_new || state.recovery_phase().is_some() {
+        return Ok(());
+    }
+    let to_error = |cause: &dyn std::fmt::Display| ErrorCode::Unavailable.with_message(cause);
+    let end = get_archived_log(node).await.find_end().await.map_err(|error| to_error(&error))?;
+    if let Some(end) = end {
+        let position = end.position;
+        let is_behind = |state: &ClusterState| {
+            let command_ids =
+                node.replica.find_last_command_id(position.index).zip(end.get_last_command_id());
+            state.store_id() == Some(position.timeline)
+                && !end.is_opening()
+                && (position.index > node.replica.get_status().applied_index
+                    || command_ids.is_some_and(|(logged, archived)| logged != archived))
+        };
+        if record_loss(node, "the archive", is_behind).await?.store_id() < Some(position.timeline) {
+            return Err(to_error(&format_args!(
+                "it continues in the later timeline {}",
+                position.timeline
+            )));
+        }
+    }
+    if !node.has_cluster_store().await {
+        return Err(to_error(&"this replica's object store may be a copy of the cluster's"));
+    }
+    record_coverage("archive_compared_with_log");
+    Ok(())
+}
+
+/// Starts a recovery if a linearizable state `is_behind` what was read before the call. Returns that state.
+async fn record_loss(
+    node: &Node,
+    source_name: &str,
+    is_behind: impl Fn(&ClusterState) -> bool,
+) -> Result<ClusterState, ApiError> {
+    let state = node.read_linearizable(Clone::clone).await?;
+    if !state.is_refusing_hosts() && is_behind(&state) {
+        tracing::error!("{source_name} knows commands that the log lacks; {}", Refusal::LogLost);
+        node.propose(RecoveryCommand::RecordLostLog(state.get_counter_floor())).await?.ok();
+    }
+    Ok(state)
+}
