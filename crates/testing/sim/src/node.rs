@@ -264,6 +264,7 @@ impl Cluster {
     async fn run_coordinator(&self, node: Node, process: &Process) -> String {
         let settings = self.config();
         let backup = self.monitor().state.lock().backup.clone();
+        let recovery = self.monitor().state.lock().recovery_options;
         let abandoned_timeline = self.get_server(node).state.lock().abandoned_timeline;
         let config = CoordinatorConfig {
             replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
@@ -275,7 +276,7 @@ impl Cluster {
             awaits_activations: settings.awaits_activations,
             abandoned_timeline,
             store_address: self.format_store_address(node, node),
-            recovery: self.monitor().state.lock().recovery_options,
+            recovery,
             max_requests: settings.max_requests,
             supported_rules: self.start_release(node),
         };
