@@ -17,7 +17,6 @@ mod settings;
 mod signals;
 mod store_access;
 
-use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -99,23 +98,12 @@ enum Command {
         /// The shell
         shell: clap_complete::Shell,
     },
-    /// Run one stand-in VM. Only host agents call this.
-    #[command(hide = true)]
-    Vm {
-        /// The host's data directory and the VM's name, which identify the process
-        #[arg(num_args = 2)]
-        labels: Vec<OsString>,
-    },
-    /// Supervise one QEMU guest. Only host agents call this.
-    #[command(hide = true)]
-    QemuVm {
-        /// QEMU's settings, the host's data directory and the VM's name
-        #[arg(num_args = 3)]
-        labels: Vec<OsString>,
-    },
 }
 
 fn main() -> ExitCode {
+    if let Some(result) = commands::driver::run_vm_if_requested() {
+        return result.map_or_else(|error| report_error(&error.into()), |()| ExitCode::SUCCESS);
+    }
     let cli = settings::parse_arguments::<Cli>().unwrap_or_else(|error| error.exit());
     run_command(cli).unwrap_or_else(|error| report_error(&error))
 }
@@ -152,14 +140,6 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "sandplane", &mut script);
             output::write_stdout(&script).map(|()| ExitCode::SUCCESS)
-        }
-        Command::QemuVm { .. } => {
-            sandplane_vm_qemu::run_supervisor_process()?;
-            Ok(ExitCode::SUCCESS)
-        }
-        Command::Vm { .. } => {
-            sandplane_vm_process::run_vm_process()?;
-            Ok(ExitCode::SUCCESS)
         }
     }
 }

@@ -142,8 +142,7 @@ impl Capture for ImageCapture {
         let (pages, page_bytes) = (pages.clone(), self.info.geometry.page_bytes.into());
         let job = move || {
             image.read_pages(&pages, page_bytes).map_err(|cause| {
-                let error = ImageError::Unreadable { path: image.path.clone(), cause };
-                VmError::Failed(error.to_string())
+                VmError::from_io(format_args!("read the image {}", image.path.display()), cause)
             })
         };
         self.runtime.compute(CpuWork::Unmetered, job).await

@@ -9,6 +9,21 @@ use sandplane_vm::VmDriver;
 use sandplane_vm_process::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 use sandplane_vm_qemu::{Accelerator, QemuSettings, RestoreMode, open_qemu_driver};
 
+/// The first argument of a stand-in VM's process.
+const STAND_IN_COMMAND: &str = "vm";
+/// The first argument of a QEMU guest's supervisor, and of its child processes.
+const QEMU_COMMAND: &str = "qemu-vm";
+
+/// Runs this process as a VM, if a driver has started it as one. It bypasses the command-line parser,
+/// which would add 1.4 MB to each VM; see `journal/vm-backends.md`.
+pub(crate) fn run_vm_if_requested() -> Option<std::io::Result<()>> {
+    match std::env::args_os().nth(1)?.to_str()? {
+        STAND_IN_COMMAND => Some(sandplane_vm_process::run_vm_process()),
+        QEMU_COMMAND => Some(sandplane_vm_qemu::run_supervisor_process()),
+        _ => None,
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum DriverName {
     /// Processes that hold pages and run no code
@@ -119,7 +134,10 @@ impl DriverArguments {
             is_restore_lazy: true,
         };
         if self.driver == DriverName::StandIn {
-            return Ok((Arc::new(ProcessDriver::open(create_config("vm")).await?), None));
+            return Ok((
+                Arc::new(ProcessDriver::open(create_config(STAND_IN_COMMAND)).await?),
+                None,
+            ));
         }
         let restore_mode = match self.qemu_restore {
             RestoreModeName::Auto => None,
@@ -129,7 +147,7 @@ impl DriverArguments {
         };
         let settings = self.qemu.get_settings();
         let platform = settings.get_host_platform()?;
-        let driver = open_qemu_driver(create_config("qemu-vm"), settings, restore_mode).await?;
+        let driver = open_qemu_driver(create_config(QEMU_COMMAND), settings, restore_mode).await?;
         Ok((Arc::new(driver), Some(platform)))
     }
 

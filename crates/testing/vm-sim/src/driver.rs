@@ -7,9 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
+use sandplane_page_store::{DriverInstance, Lease};
 use sandplane_runtime::Runtime;
 use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
-use sandplane_vm_stand_in::{DriverInstance, Lease};
 
 use crate::handle::VmHandle;
 use crate::machine::OperationPlan;
@@ -61,7 +61,7 @@ impl SimDriver {
 
     fn require_space(&self) -> Result<(), VmError> {
         if self.machine.environment.faults.lock().is_disk_full {
-            return Err(VmError::Failed("cannot create a file: the disk is full".into()));
+            return Err(VmError::from_io("create a file", "the disk is full"));
         }
         Ok(())
     }

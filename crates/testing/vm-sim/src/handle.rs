@@ -9,12 +9,12 @@ use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Either};
 use rand::RngExt;
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
+use sandplane_page_store::{CaptureNumber, DriverInstance, LatestRun, Lease};
 use sandplane_runtime::{Request, Response, Runtime};
 use sandplane_vm::{
     AccessedPages, Capture, CaptureInfo, Device, Geometry, MissingPages, PageFault, PageWriter,
     Pager, RoaringBitmap, StorageNeeds, Vm, VmError,
 };
-use sandplane_vm_stand_in::{CaptureNumber, DriverInstance, LatestRun, Lease};
 
 use crate::{SimVm, VmEvent, VmMachine};
 
@@ -99,7 +99,7 @@ impl VmHandle {
     ) -> Result<Arc<dyn Capture>, VmError> {
         let vm = &self.vm;
         if *vm.are_captures_refused.lock() {
-            return Err(VmError::Failed("cannot open the capture".into()));
+            return Err(VmError::from_io("open the capture", "injected failure"));
         }
         let (number, info) =
             vm.guest.lock_control(self.instance)?.capture(id, parent, force_full)?;
@@ -172,7 +172,8 @@ impl Pager for VmHandle {
     }
 
     async fn wait_for_fault(&self, previous: Option<PageFault>) -> Result<PageFault, VmError> {
-        let (exited, fault) = (self.vm.wait_for_exit(), self.vm.guest.wait_for_fault(previous));
+        let (exited, fault) =
+            (self.vm.wait_for_exit(), self.vm.guest.pages().wait_for_fault(previous));
         let Either::Right((fault, _)) = future::select(pin!(exited), pin!(fault)).await else {
             return Err(VmError::Exited);
         };
@@ -261,7 +262,7 @@ impl Vm for VmHandle {
     }
 
     async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
-        let needs = self.vm.guest.wait_for_storage_needs(known).await;
+        let needs = self.vm.guest.pages().wait_for_storage_needs(known).await;
         let latencies = &self.vm.guest.platform().environment.config.latencies.control;
         self.agent_runtime.sleep(*latencies.start()).await;
         if self.vm.has_exited() { future::pending().await } else { needs }
@@ -313,7 +314,7 @@ impl Capture for SimCapture {
             return Err(VmError::Exited);
         }
         let read_capture = || {
-            let result = vm.guest.read_capture(self.number, device, pages);
+            let result = vm.guest.pages().read_capture(self.number, device, pages);
             result.map_err(|error| if vm.has_exited() { VmError::Exited } else { error })
         };
         let data =

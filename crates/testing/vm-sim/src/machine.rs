@@ -8,10 +8,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 use sandplane_lifecycle::{KeptSnapshot, VmKey};
+use sandplane_page_store::DriverInstance;
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::{AgentKey, Device, VmDriver, VmError};
-use sandplane_vm_stand_in::DriverInstance;
 
 use crate::driver::SimDriver;
 use crate::{Faults, LeaseObserver, MachineConfig, Observer, PageCosts, SimVm, VmEvent};
@@ -158,7 +158,7 @@ impl VmMachine {
         match loss {
             DiskLoss::Nothing => {}
             DiskLoss::DirtyTracking => {
-                state.processes.values().for_each(|vm| vm.guest.discard_dirty_tracking());
+                state.processes.values().for_each(|vm| vm.guest.pages().discard_dirty_tracking());
             }
             DiskLoss::Discovery => {
                 let missing = state.processes.keys().filter(|key| !state.files.contains(key));
@@ -184,7 +184,7 @@ impl OperationPlan {
         let inject_failure = |is_planned| {
             if is_planned {
                 record_coverage("vm_operation_failed");
-                return Err(VmError::Failed("injected failure of a VM operation".into()));
+                return Err(VmError::from_io("apply a VM operation", "injected failure"));
             }
             Ok(())
         };

@@ -6,8 +6,8 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sandplane_page_store::{Area, LOST_PAGE, Storage};
 use sandplane_vm::{Device, Geometry, PAGE_BYTES, PageSets};
-use sandplane_vm_stand_in::{Area, LOST_PAGE, Storage};
 
 use crate::Faults;
 

@@ -7,10 +7,11 @@ use futures::channel::oneshot;
 use futures::future::{self, Either};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
+use sandplane_page_store::{Area, CaptureNumber, VmState, validate_geometry};
 use sandplane_runtime::Runtime;
 use sandplane_throttle::{Link, LinkLimits};
 use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError};
-use sandplane_vm_stand_in::{AppliedWrite, Area, CaptureNumber, Guest, Platform};
+use sandplane_vm_stand_in::{AppliedWrite, Guest, Platform};
 use tokio::sync::Notify;
 
 use crate::VmEvent;
@@ -67,14 +68,13 @@ impl SimVm {
         size: VmSize,
     ) -> Result<Arc<Self>, VmError> {
         let geometry = Geometry { size, page_bytes: environment.config.page_bytes };
-        sandplane_vm_stand_in::validate_geometry(geometry)?;
+        validate_geometry(geometry)?;
         let storage = MemoryStorage::new(geometry, environment.faults.clone());
         Ok(Arc::new_cyclic(|vm| Self {
             key,
             guest: Guest::new(
                 SimPlatform { runtime, environment, vm: vm.clone() },
-                storage,
-                geometry,
+                Arc::new(VmState::new(storage, geometry)),
             ),
             open_capture: Mutex::default(),
             has_failed_capture_read: Mutex::default(),
@@ -103,12 +103,12 @@ impl SimVm {
 
     /// Returns whether the last of `run` and `freeze` was not `run`.
     pub fn is_frozen(&self) -> bool {
-        self.guest.is_frozen()
+        self.guest.run_state().is_frozen()
     }
 
     /// Returns whether the VM has crashed or was destroyed.
     pub fn has_exited(&self) -> bool {
-        self.guest.has_exited()
+        self.guest.run_state().has_exited()
     }
 
     /// Returns the number of write requests applied.
@@ -144,26 +144,28 @@ impl SimVm {
 
     /// Returns the pages that the VM has yet to load.
     pub fn get_missing_pages(&self) -> PageSets {
-        self.guest.get_missing_pages().pages
+        self.guest.pages().get_missing_pages().pages
     }
 
     /// Returns the pages that the storage has lost, and that are not repaired.
     pub fn get_lost_pages(&self) -> PageSets {
-        self.guest.inspect_storage(|it| it.lost_pages.lock().clone())
+        self.guest.pages().inspect_storage(|it| it.lost_pages.lock().clone())
     }
 
     /// Returns the missing pages on which an access is blocked.
     pub fn list_page_faults(&self) -> Vec<PageFault> {
-        self.guest.list_faults()
+        self.guest.pages().list_faults()
     }
 
     /// Makes every page that the VM holds unreadable, as a failed writeback can, if `is_lost` selects
     /// it. The VM exits at one that its agent cannot repair.
     pub fn lose_pages(&self, mut is_lost: impl FnMut(Device, u32) -> bool) {
         for device in Device::ALL {
-            let pages = self.guest.list_resident_pages(device).into_iter();
+            let pages = self.guest.pages().list_resident_pages(device).into_iter();
             let pages: Vec<_> = pages.filter(|&page| is_lost(device, page)).collect();
-            self.guest.inspect_storage(|it| it.lost_pages.lock()[device as usize].extend(pages));
+            self.guest
+                .pages()
+                .inspect_storage(|it| it.lost_pages.lock()[device as usize].extend(pages));
         }
     }
 
@@ -171,11 +173,11 @@ impl SimVm {
     /// pages are taken from the [reference](Self::set_reference), and are undefined without one.
     pub fn hash_contents(&self) -> [u8; 32] {
         let Some(reference) = self.reference.lock().clone() else {
-            return self.guest.inspect_storage(MemoryStorage::hash_contents);
+            return self.guest.pages().inspect_storage(MemoryStorage::hash_contents);
         };
         let missing = self.get_missing_pages();
-        reference.guest.inspect_storage(|reference| {
-            self.guest.inspect_storage(|it| it.hash_merged_contents(&missing, reference))
+        reference.guest.pages().inspect_storage(|reference| {
+            self.guest.pages().inspect_storage(|it| it.hash_merged_contents(&missing, reference))
         })
     }
 
@@ -194,7 +196,9 @@ impl SimVm {
     /// Returns `length` bytes of `device` at `offset`.
     pub fn read_bytes(&self, device: Device, offset: u64, length: usize) -> Vec<u8> {
         let mut data = vec![0; length];
-        self.guest.inspect_storage(|it| it.copy_bytes(Area::Live(device), offset, &mut data));
+        self.guest
+            .pages()
+            .inspect_storage(|it| it.copy_bytes(Area::Live(device), offset, &mut data));
         data
     }
 
@@ -216,7 +220,7 @@ impl SimVm {
     }
 
     pub(crate) fn get_change_count(&self) -> u64 {
-        self.guest.inspect_storage(|storage| storage.change_count)
+        self.guest.pages().inspect_storage(|storage| storage.change_count)
     }
 
     /// Ends the VM's process and reports `event`, unless it has already ended.
@@ -231,7 +235,7 @@ impl SimVm {
     pub(crate) fn release_capture(&self, number: CaptureNumber) {
         let released = self.open_capture.lock().take_if(|(open_number, _)| *open_number == number);
         if let Some((_, id)) = released {
-            self.guest.release_capture(number);
+            self.guest.pages().release_capture(number);
             self.emit_event(VmEvent::CaptureReleased { id });
         }
     }

@@ -11,9 +11,11 @@ use std::sync::atomic::{self, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::{BufMut, Bytes, BytesMut};
+use sandplane_page_store::{CaptureNumber, read_page_runs};
 use sandplane_runtime_tokio::run_blocking;
-use sandplane_vm::{Capture, CaptureInfo, Device, PAGE_BYTES, PageSets, RoaringBitmap, VmError};
-use sandplane_vm_stand_in::{CaptureNumber, read_page_runs};
+use sandplane_vm::{
+    Capture, CaptureInfo, Device, PAGE_BYTES, PageSets, RoaringBitmap, VmError, describe_failure,
+};
 
 use crate::connection::Connection;
 use crate::page_file::PageFile;
@@ -96,9 +98,11 @@ impl CapturedFiles {
     /// Returns `None` if the file may no longer hold the captured contents, or cannot be read. The
     /// VM then reads the pages, and exits if they are lost.
     fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Option<Bytes> {
-        let (file, captured) =
-            (&self.files[device as usize], &self.readable_pages[device as usize]);
-        let data = read_page_runs(captured, pages, PAGE_BYTES, |offset, buffer| {
+        if !pages.is_subset(&self.readable_pages[device as usize]) {
+            return None;
+        }
+        let file = &self.files[device as usize];
+        let data = read_page_runs(pages, PAGE_BYTES, |offset, buffer| {
             file.read_verified(offset, buffer).map_err(io::Error::other)
         });
         let is_unchanged = self.is_unchanged_by_vm()
@@ -120,7 +124,7 @@ impl Capture for ProcessCapture {
             let (files, pages) = (self.files.clone(), pages.clone());
             let data = run_blocking(move || Ok(files.read_pages(device, &pages)))
                 .await
-                .map_err(|error| VmError::Failed(format!("cannot read captured pages: {error}")))?;
+                .map_err(describe_failure("read captured pages"))?;
             if let Some(data) = data {
                 return Ok(data);
             }

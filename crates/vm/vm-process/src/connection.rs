@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_vm::VmError;
-use sandplane_vm_stand_in::{DriverInstance, LatestRun};
+use sandplane_page_store::{DriverInstance, LatestRun};
+use sandplane_vm::{VmError, VmFailure};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
@@ -45,7 +45,10 @@ impl Endpoint {
     pub(crate) async fn classify_failure(&self, error: impl Display) -> VmError {
         match tokio::time::timeout(EXIT_EVIDENCE_TIMEOUT, self.process.wait_for_exit()).await {
             Ok(()) => VmError::Exited,
-            Err(_) => VmError::Failed(format!("cannot reach VM {}: {error}", self.name.key)),
+            Err(_) => {
+                VmFailure::Unreachable { vm: self.name.key.to_string(), cause: error.to_string() }
+                    .into()
+            }
         }
     }
 }
@@ -105,10 +108,10 @@ impl Connection {
         // A refused job is dropped together with its reply channel.
         self.jobs.try_send(Job { command, payload, reply }).ok();
         async move {
-            let frame = receiver.await.map_err(|_| {
-                VmError::Failed(format!("the VM has {MAX_QUEUED_COMMANDS} queued commands"))
-            })??;
-            check_reply(frame)
+            let frame = receiver
+                .await
+                .map_err(|_| VmFailure::QueueFull { limit: MAX_QUEUED_COMMANDS })??;
+            frame.into_result()
         }
     }
 
@@ -122,7 +125,7 @@ impl Connection {
         descriptors: &[BorrowedFd<'_>],
     ) -> Result<Frame<Reply>, VmError> {
         match self.exchange_unordered(stream, command, payload, descriptors).await {
-            Ok(frame) => check_reply(frame),
+            Ok(frame) => frame.into_result(),
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
     }
@@ -142,14 +145,6 @@ impl Connection {
         let message = CommandMessage { instance: self.instance, command };
         send_frame(stream, &message, payload, descriptors).await?;
         receive_frame(stream).await
-    }
-}
-
-fn check_reply(frame: Frame<Reply>) -> Result<Frame<Reply>, VmError> {
-    match frame.message {
-        Reply::Failed(message) => Err(VmError::Failed(message)),
-        Reply::LacksPages(page_count) => Err(VmError::MissingPages { page_count }),
-        _ => Ok(frame),
     }
 }
 

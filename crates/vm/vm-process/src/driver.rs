@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::fmt::Display;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -17,9 +16,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
+use sandplane_page_store::{DriverInstance, validate_geometry};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
-use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
-use sandplane_vm_stand_in::{DriverInstance, validate_geometry};
+use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, describe_failure};
 
 use crate::agents::{AgentScope, append_agent, find_agent_scope};
 use crate::connection::{Connection, Endpoint};
@@ -64,10 +63,6 @@ struct Host {
     /// The VMs that a scan of the process table has not found. A scan can outlast its caller's
     /// timeout, so the next call must not need another.
     absent_vms: Mutex<BTreeSet<VmKey>>,
-}
-
-pub(crate) fn describe_failure(action: impl Display) -> impl FnOnce(io::Error) -> VmError {
-    move |error| VmError::Failed(format!("cannot {action}: {error}"))
 }
 
 impl ProcessDriver {
@@ -318,7 +313,7 @@ impl VmDriver for ProcessDriver {
         if let Err(VmError::Exited) = result
             && let Some(reason) = self.read_exit_reason(key).await
         {
-            return Err(VmError::Failed(format!("cannot create VM {key}: {reason}")));
+            return Err(VmError::from_io(format_args!("create VM {key}"), reason));
         }
         result?;
         vm.has_pager = self.host.config.is_restore_lazy;

@@ -6,10 +6,9 @@ use std::path::Path;
 use rustix::process::{Pid, Signal};
 use sandplane_lifecycle::VmKey;
 use sandplane_runtime_tokio::run_blocking;
-use sandplane_vm::VmError;
+use sandplane_vm::{VmError, describe_failure};
 
 use crate::directory::{VmDirectory, list_vm_directories};
-use crate::driver::describe_failure;
 use crate::identity::HostTag;
 use crate::process::{PidScope, Process, scan_vm_processes};
 

@@ -1,4 +1,4 @@
-//! A VM driver whose stand-in VMs are processes with sparse memory and disk files.
+//! A VM driver whose VMs are processes. Each holds a page store, and a [`VmBackend`] for its guest.
 //!
 //! The process table, not the data directory, says which VMs are alive: each VM's command line
 //! names its host and its key. The agent reaches a VM through abstract Unix sockets and reads its
@@ -29,8 +29,8 @@ mod vm;
 mod wire;
 
 pub use child::{
-    LOST_PAGES_EXIT_CODE, Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest,
-    ProcessPlatform, exit_vm_process, run_monitored_vm_process, run_vm_process,
+    BackendContext, LOST_PAGES_EXIT_CODE, LoadedGuest, MemoryBacking, PausedGuest, ProcessPages,
+    ProcessVm, VmBackend, exit_vm_process, run_backend_process, run_vm_process,
 };
 pub use directory::list_vm_directories;
 pub use driver::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};

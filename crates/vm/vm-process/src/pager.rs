@@ -14,11 +14,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
-use sandplane_vm::{Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError};
+use sandplane_vm::{
+    Device, MissingPages, PAGE_BYTES, PageFault, Pager, RoaringBitmap, VmError, describe_failure,
+};
 use tokio::net::UnixStream;
 
 use crate::connection::Connection;
-use crate::wire::{CHUNK_PAGES, Command, Reply};
+use crate::wire::{CHUNK_PAGES, Command, Reply, describe_unexpected_reply};
 
 /// Lets the agent stage a chunk while the VM writes an earlier one.
 const CONCURRENT_CHUNKS: usize = 2;
@@ -68,7 +70,7 @@ impl Connection {
             self.send_unordered(&mut channel.stream, command, data, &[]).await?;
         } else {
             let descriptor = stage_pages(&mut channel.staging_file, data)
-                .map_err(|error| VmError::Failed(format!("cannot stage pages: {error}")))?;
+                .map_err(describe_failure("stage pages"))?;
             let command = Command::InstallStagedPages(device, pages);
             self.send_unordered(&mut channel.stream, command, &[], &[descriptor]).await?;
         }
@@ -89,11 +91,7 @@ impl Pager for Connection {
         pages: &RoaringBitmap,
         data: Bytes,
     ) -> Result<(), VmError> {
-        let expected_bytes = pages.len() * u64::from(PAGE_BYTES);
-        if data.len() as u64 != expected_bytes {
-            let message = format!("data has {} bytes, expected {expected_bytes}", data.len());
-            return Err(VmError::Failed(message));
-        }
+        self.endpoint.name.geometry().validate_data_length(pages, &data)?;
         let mut indexes = pages.iter();
         let chunks = data.chunks(CHUNK_PAGES * PAGE_BYTES as usize);
         let install_chunk =
@@ -106,7 +104,7 @@ impl Pager for Connection {
         let frame = self.send_unordered(&mut None, Command::GetMissingPages, &[], &[]).await?;
         match frame.message {
             Reply::MissingPages(pages) => Ok(MissingPages { pages, source: frame.payload }),
-            _ => Err(VmError::Failed("the VM's reply is not its missing pages".into())),
+            _ => Err(describe_unexpected_reply("its missing pages")),
         }
     }
 
@@ -116,7 +114,7 @@ impl Pager for Connection {
         self.release_channel(channel);
         match frame.message {
             Reply::Fault(fault) => Ok(fault),
-            _ => Err(VmError::Failed("the VM's reply is not a page fault".into())),
+            _ => Err(describe_unexpected_reply("a page fault")),
         }
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use sandplane_lifecycle::{Instant, LeasePeriod};
-use sandplane_vm_stand_in::Lease;
+use sandplane_page_store::Lease;
 
 type Words = [AtomicU64; 2];
 

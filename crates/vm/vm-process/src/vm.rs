@@ -22,7 +22,7 @@ use sandplane_vm::{
 use crate::capture::ProcessCapture;
 use crate::connection::Connection;
 use crate::identity::Service;
-use crate::wire::{Command, FROZEN_HEADER, Reply};
+use crate::wire::{Command, FROZEN_HEADER, Reply, describe_unexpected_reply};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
@@ -55,7 +55,7 @@ impl Vm for Connection {
     async fn take_accessed_pages(&self) -> Result<AccessedPages, VmError> {
         match self.submit(Command::TakeAccessedPages, Bytes::new()).await?.message {
             Reply::AccessedPages(pages) => Ok(pages),
-            _ => Err(VmError::Failed("the VM's reply is not its accessed pages".into())),
+            _ => Err(describe_unexpected_reply("its accessed pages")),
         }
     }
 
@@ -63,7 +63,7 @@ impl Vm for Connection {
         match self.submit(Command::CountDirtyPages { parent }, Bytes::new()).await?.message {
             Reply::DirtyPageCount(page_count) => Ok(page_count),
             Reply::MinDirtyPageCount(_) => Ok(None),
-            _ => Err(VmError::Failed("the VM's reply is not its dirty page count".into())),
+            _ => Err(describe_unexpected_reply("its dirty page count")),
         }
     }
 
@@ -79,7 +79,7 @@ impl Vm for Connection {
         let Reply::Running(run_number) =
             self.submit(Command::Run(period), Bytes::new()).await?.message
         else {
-            return Err(VmError::Failed("the VM's reply is not its run number".into()));
+            return Err(describe_unexpected_reply("its run number"));
         };
         self.latest_run.set_number(run_number);
         Ok(())
@@ -92,14 +92,14 @@ impl Vm for Connection {
     async fn is_frozen(&self) -> Result<bool, VmError> {
         match self.submit(Command::IsFrozen, Bytes::new()).await?.message {
             Reply::IsFrozen(is_frozen) => Ok(is_frozen),
-            _ => Err(VmError::Failed("the VM's reply is not its run state".into())),
+            _ => Err(describe_unexpected_reply("its run state")),
         }
     }
 
     async fn has_run(&self) -> Result<bool, VmError> {
         match self.submit(Command::HasRun, Bytes::new()).await?.message {
             Reply::HasRun(has_run) => Ok(has_run),
-            _ => Err(VmError::Failed("the VM's reply does not say whether it has run".into())),
+            _ => Err(describe_unexpected_reply("whether it has run")),
         }
     }
 
@@ -111,7 +111,7 @@ impl Vm for Connection {
     ) -> Result<Arc<dyn Capture>, VmError> {
         let reply = self.submit(Command::Capture { id, parent, force_full }, Bytes::new());
         let connection = self.clone();
-        let describe = |error| VmError::Failed(format!("cannot open the capture: {error}"));
+        let describe = |error: std::io::Error| VmError::from_io("open the capture", error);
         // The task outlives a cancelled caller, and then drops the capture, which releases it.
         let task =
             tokio::spawn(
@@ -184,9 +184,7 @@ impl Connection {
         match exchange_request(stream, request).await {
             Ok(response) if is_frozen_refusal(&response) => Err(VmError::Frozen),
             Ok(response) => Ok(response),
-            Err(error) if error.is_user() => {
-                Err(VmError::Failed(format!("cannot forward the request: {error}")))
-            }
+            Err(error) if error.is_user() => Err(VmError::from_io("forward the request", error)),
             Err(error) => Err(self.endpoint.classify_failure(error).await),
         }
     }

@@ -18,8 +18,10 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
-use sandplane_vm::{AccessedPages, Device, PageFault, PageSets, RoaringBitmap, StorageNeeds};
-use sandplane_vm_stand_in::{CaptureNumber, DriverInstance};
+use sandplane_page_store::{CaptureNumber, DriverInstance};
+use sandplane_vm::{
+    AccessedPages, Device, PageFault, PageSets, RoaringBitmap, StorageNeeds, VmError, VmFailure,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
@@ -99,6 +101,7 @@ pub(crate) struct CommandMessage {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
+    /// The message. The payload holds the [`VmFailure`], unless the VM is of an earlier release.
     Failed(String),
     IsFrozen(bool),
     HasRun(bool),
@@ -164,6 +167,40 @@ impl<M> Frame<M> {
     pub(crate) fn new(message: M, payload: Bytes) -> Self {
         Self { message, payload, descriptors: Vec::new() }
     }
+}
+
+impl From<VmError> for Frame<Reply> {
+    fn from(error: VmError) -> Self {
+        match error {
+            VmError::MissingPages { page_count } => {
+                Self::new(Reply::LacksPages(page_count), Bytes::new())
+            }
+            VmError::Failed(failure) => {
+                let payload = postcard::to_vec(&failure).expect("the serializer is infallible");
+                Self::new(Reply::Failed(failure.to_string()), payload.into())
+            }
+            error => Self::new(Reply::Failed(error.to_string()), Bytes::new()),
+        }
+    }
+}
+
+impl Frame<Reply> {
+    /// Returns the error that this reply carries, if it carries one.
+    pub(crate) fn into_result(self) -> Result<Self, VmError> {
+        match self.message {
+            Reply::Failed(message) => {
+                let failure = postcard::from_bytes_exact(&self.payload);
+                Err(failure.unwrap_or(VmFailure::Unrecognized(message)).into())
+            }
+            Reply::LacksPages(page_count) => Err(VmError::MissingPages { page_count }),
+            _ => Ok(self),
+        }
+    }
+}
+
+/// Returns the error of a reply that is not the `expected` one.
+pub(crate) fn describe_unexpected_reply(expected: &str) -> VmError {
+    VmFailure::UnexpectedReply { expected: expected.to_owned() }.into()
 }
 
 pub(crate) fn check_length(length: usize) -> io::Result<usize> {
@@ -274,5 +311,18 @@ mod tests {
         let command = Command::WritePages(Device::Disk, [1, 2, 70_000].into());
         fuzz_frame(CommandMessage { instance: DriverInstance(1), command });
         fuzz_frame(Reply::Failed("cause".to_owned()));
+    }
+
+    #[test]
+    fn failure_keeps_its_type_or_else_its_message() {
+        let error = VmError::from(VmFailure::PageNotCaptured { page: 7 });
+        let frame = Frame::from(error.clone());
+        fuzz_decoder(&frame.payload, 1000, |bytes| {
+            postcard::from_bytes_exact::<VmFailure>(bytes).is_ok()
+        });
+        assert_eq!(frame.into_result().err(), Some(error.clone()));
+        let old_frame = Frame { payload: Bytes::new(), ..Frame::from(error.clone()) };
+        let expected = VmFailure::Unrecognized(error.to_string());
+        assert_eq!(old_frame.into_result().err(), Some(expected.into()));
     }
 }

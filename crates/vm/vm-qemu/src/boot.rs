@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use sandplane_vm::Device;
-use sandplane_vm_process::ProcessGuest;
+use sandplane_vm_process::ProcessPages;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{create_memory_file, read_whole_file};
@@ -60,21 +60,21 @@ impl BootLayout {
         Ok(Self { offset, kernel_bytes, initramfs_bytes, command_line: files.command_line.clone() })
     }
 
-    /// Copies the boot files from the disk of `guest` into memory. Waits for missing pages.
-    pub(crate) async fn read_files(&self, guest: &ProcessGuest) -> io::Result<BootFiles> {
-        let kernel = copy_range(guest, self.offset, self.kernel_bytes).await?;
+    /// Copies the boot files from the disk of `store` into memory. Waits for missing pages.
+    pub(crate) async fn read_files(&self, store: &ProcessPages) -> io::Result<BootFiles> {
+        let kernel = copy_range(store, self.offset, self.kernel_bytes).await?;
         let initramfs_offset = self.offset.saturating_add(self.kernel_bytes);
-        let initramfs = copy_range(guest, initramfs_offset, self.initramfs_bytes).await?;
+        let initramfs = copy_range(store, initramfs_offset, self.initramfs_bytes).await?;
         Ok(BootFiles { kernel, initramfs, command_line: self.command_line.clone() })
     }
 }
 
-async fn copy_range(guest: &ProcessGuest, start: u64, length: u64) -> io::Result<File> {
+async fn copy_range(store: &ProcessPages, start: u64, length: u64) -> io::Result<File> {
     let (mut file, mut buffer) = (create_memory_file()?, vec![0; CHUNK_BYTES as usize]);
     let end = start.saturating_add(length);
     for offset in (start..end).step_by(CHUNK_BYTES as usize) {
         let data = &mut buffer[..CHUNK_BYTES.min(end - offset) as usize];
-        guest.read_device(Device::Disk, offset, data).await?;
+        store.read_device(Device::Disk, offset, data).await?;
         file.write_all(data)?;
     }
     Ok(file)

@@ -57,7 +57,7 @@ pub async fn open_qemu_driver(
     };
     tracing::info!(%platform, ?restore_mode, "using QEMU");
     let argument = serde_json::to_string(&SupervisorConfig { settings, restore_mode })
-        .map_err(|error| VmError::Failed(format!("cannot encode QEMU's settings: {error}")))?;
+        .map_err(|error| VmError::from_io("encode QEMU's settings", error))?;
     config.leading_arguments.push(argument.into());
     config.is_restore_lazy = restore_mode == RestoreMode::Lazy;
     ProcessDriver::open(config).await

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io;
 
-use sandplane_vm::VmError;
+use sandplane_vm::{VmError, VmFailure};
 
 /// An operation on QEMU or on its inputs failed.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +23,10 @@ pub enum QemuError {
 
 impl From<QemuError> for VmError {
     fn from(error: QemuError) -> Self {
-        Self::Failed(error.to_string())
+        match error {
+            QemuError::InvalidInput(message) => VmFailure::InvalidInput(message).into(),
+            QemuError::Failed { action, cause } => Self::from_io(action, cause),
+        }
     }
 }
 

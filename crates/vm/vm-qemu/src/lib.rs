@@ -1,7 +1,7 @@
 //! A VM driver that runs Linux guests in QEMU.
 //!
 //! The agent's side is the process driver, unchanged. Each of its VM processes is a supervisor that
-//! holds the VM's pages, tracks their changes and enforces the lease, as a stand-in VM does. QEMU is
+//! holds the VM's page store and enforces the lease, as every VM process does. QEMU is
 //! the supervisor's child, and reaches the pages through FUSE or through copies.
 //!
 //! ```text

@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use sandplane_page_store::read_page_runs;
 use sandplane_vm::{PAGE_BYTES, RoaringBitmap};
-use sandplane_vm_stand_in::read_page_runs;
 
 const PAGEMAP_ENTRY_BYTES: u32 = 8;
 /// The highest bit of a little-endian `pagemap` entry.
@@ -25,7 +25,7 @@ pub(crate) fn select_mapped_pages(
     let address = address.ok_or_else(|| io::Error::other("QEMU has not mapped the memory"))?;
     let pagemap = File::open(format!("/proc/{qemu_pid}/pagemap"))?;
     let first_entry_offset = address / u64::from(PAGE_BYTES) * u64::from(PAGEMAP_ENTRY_BYTES);
-    let entries = read_page_runs(pages, pages, PAGEMAP_ENTRY_BYTES, |offset, buffer| {
+    let entries = read_page_runs(pages, PAGEMAP_ENTRY_BYTES, |offset, buffer| {
         pagemap.read_exact_at(buffer, first_entry_offset + offset)
     })?;
     let entries = pages.iter().zip(entries.chunks(PAGEMAP_ENTRY_BYTES as usize));

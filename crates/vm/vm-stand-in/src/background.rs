@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use sandplane_page_store::{AccessKind, PageStore, Storage};
 use sandplane_protocol::guest::{ByteRange, MAX_TRANSFER_BYTES};
 
 use crate::guest::State;
-use crate::paging::Access;
-use crate::{Guest, Platform, Storage};
+use crate::request::create_access;
+use crate::{Guest, Platform};
 
 const NANOS_PER_MINUTE: u128 = 60_000_000_000;
 
@@ -21,25 +22,26 @@ impl<P: Platform> Guest<P> {
     pub fn make_background_writes(&self) -> bool {
         let mut state = self.state.lock();
         self.catch_up_between_requests(&mut state);
-        state.run.is_some() && state.device_state.background_writes.is_some()
+        !self.vm.run.is_frozen() && state.device_state.background_writes.is_some()
     }
 
     /// Makes the writes that are due, unless that would change the contents during a request.
-    pub(crate) fn catch_up_between_requests(&self, state: &mut State<P::Storage>) {
+    pub(crate) fn catch_up_between_requests(&self, state: &mut State) {
         if self.admission.execution.try_lock().is_ok() {
             self.catch_up(state);
         }
     }
 
-    pub(crate) fn catch_up(&self, state: &mut State<P::Storage>) {
+    pub(crate) fn catch_up(&self, state: &mut State) {
         let now = self.platform.now();
         let setting = state.device_state.background_writes;
-        let Some(setting) = setting.filter(|it| it.bytes_per_minute > 0 && state.can_run(now))
+        let Some(setting) =
+            setting.filter(|setting| setting.bytes_per_minute > 0 && self.vm.run.can_run(now))
         else {
             state.background_clock = now;
             return;
         };
-        let page_bytes = u64::from(self.geometry.page_bytes);
+        let page_bytes = u64::from(self.geometry().page_bytes);
         let interval_nanos =
             (NANOS_PER_MINUTE * u128::from(page_bytes)).div_ceil(setting.bytes_per_minute.into());
         let elapsed_nanos = (now - state.background_clock).as_nanos();
@@ -49,13 +51,11 @@ impl<P: Platform> Guest<P> {
             state.background_clock + Duration::from_nanos(consumed_nanos as u64);
         let max_count = setting.range.length.min(MAX_TRANSFER_BYTES).div_ceil(page_bytes);
         for _ in 0..due_count.min(max_count) {
-            if !state.can_run(self.platform.now())
-                || write_random_page(state, setting.range, page_bytes).is_err()
+            if !self.can_run()
+                || write_random_page(self.pages(), state, setting.range, page_bytes).is_err()
             {
                 return;
             }
-            // The write may have replaced a missing page for which a request waits.
-            self.faults.resolved.notify_waiters();
         }
     }
 }
@@ -63,7 +63,8 @@ impl<P: Platform> Guest<P> {
 /// Overwrites the part of one pseudo-random page that lies in the non-empty `range`. Skips the
 /// write if it would block, since no task could wait for the page.
 fn write_random_page(
-    state: &mut State<impl Storage>,
+    pages: &PageStore<impl Storage>,
+    state: &mut State,
     range: ByteRange,
     page_bytes: u64,
 ) -> std::io::Result<()> {
@@ -77,8 +78,8 @@ fn write_random_page(
     let random_bytes = (data.len() * 2).div_ceil(5);
     rng.fill(&mut data[..random_bytes]);
     let target = ByteRange { device: range.device, offset: start, length: end - start };
-    if state.pages.find_blocking_page(target, Access::Write).is_none() {
-        state.pages.write(range.device, start, &data)?;
+    if !pages.is_blocked(create_access(AccessKind::Write, target)) {
+        pages.write(range.device, start, &data)?;
     }
     state.device_state.background_write_count = write_count.wrapping_add(1);
     Ok(())

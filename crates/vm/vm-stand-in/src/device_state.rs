@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sandplane_protocol::guest::BackgroundWrites;
-use sandplane_vm::{Geometry, VmError};
+use sandplane_vm::{Geometry, VmError, VmFailure};
 use serde::{Deserialize, Serialize};
 
 use crate::request::validate_background_writes;
@@ -28,7 +28,7 @@ impl DeviceState {
     /// Decodes `bytes`, which are empty for a VM that boots.
     pub(crate) fn decode(bytes: &[u8], geometry: Geometry) -> Result<Self, VmError> {
         let invalid = |cause: &dyn std::fmt::Display| {
-            VmError::Failed(format!("invalid device state: {cause}"))
+            VmError::from(VmFailure::InvalidInput(format!("invalid device state: {cause}")))
         };
         let state: Self = match bytes {
             [] => Self::default(),

@@ -1,101 +1,48 @@
-//! The guest's state, and whether it may run.
+//! The guest's own state.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{Instant, LeasePeriod};
-use sandplane_testpoint::is_bug_planted;
-use sandplane_vm::{Device, Geometry, VmError};
+use sandplane_lifecycle::Instant;
+use sandplane_page_store::{PageStore, RunState, VmState};
+use sandplane_vm::{Geometry, VmError};
 
+use crate::Platform;
 use crate::device_state::DeviceState;
-use crate::dirty::DirtyTracker;
-use crate::pages::Pages;
-use crate::paging::FaultQueue;
 use crate::serve::Admission;
-use crate::storage_needs::NeedTracker;
-use crate::{CaptureNumber, DriverInstance, Lease, Platform};
 
-/// One stand-in VM. It owns no task and no timer.
+/// The guest of one stand-in VM. It owns no task and no timer.
 pub struct Guest<P: Platform> {
     pub(crate) platform: P,
-    pub(crate) geometry: Geometry,
-    pub(crate) state: Mutex<State<P::Storage>>,
+    pub(crate) vm: Arc<VmState<P::Storage>>,
+    /// Held from a check of the run state until the end of the change that it allows.
+    pub(crate) state: Mutex<State>,
     pub(crate) admission: Admission,
-    pub(crate) faults: FaultQueue,
-    pub(crate) needs: Arc<NeedTracker>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Phase {
-    Restoring,
-    Restored,
-    /// The VM has been run, so it may hold acknowledged writes.
-    Started,
-    Exited,
-}
-
-/// The latest `run`, if no `freeze` has followed it.
-pub(crate) struct Run {
-    pub(crate) lease: Arc<dyn Lease>,
-    pub(crate) instance: DriverInstance,
-    pub(crate) period: LeasePeriod,
-}
-
-pub(crate) struct State<S> {
-    pub(crate) pages: Pages<S>,
+#[derive(Default)]
+pub(crate) struct State {
     pub(crate) device_state: DeviceState,
-    pub(crate) phase: Phase,
-    pub(crate) latest_instance: DriverInstance,
-    pub(crate) run: Option<Run>,
-    /// Number of runs that have ended. A request is applied only in the run that admitted it.
-    pub(crate) ended_run_count: u64,
     /// The instant up to which background writes have been made or skipped.
     pub(crate) background_clock: Instant,
+    /// The latest run that has set `background_clock`.
+    clock_run_number: Option<u64>,
 }
 
-impl<S> State<S> {
-    pub(crate) fn can_run(&self, now: Instant) -> bool {
-        let deadline = self.run.as_ref().and_then(|run| run.lease.get_deadline(run.period));
-        deadline.is_some_and(|deadline| now < deadline || is_bug_planted("r11_vm_ignores_deadline"))
-    }
-}
-
-/// Checks that each device is a whole number of pages, and that page indexes fit in 32 bits.
-pub fn validate_geometry(geometry: Geometry) -> Result<(), VmError> {
-    for device in Device::ALL {
-        let (device_bytes, page_bytes) = (geometry.device_bytes(device), geometry.page_bytes);
-        let is_aligned = device_bytes.checked_rem(page_bytes.into()) == Some(0);
-        if !is_aligned || geometry.page_count(device) > u32::MAX.into() {
-            return Err(VmError::Failed(format!(
-                "invalid {device:?} size {device_bytes}: expected fewer than 2^32 whole pages \
-                     of {page_bytes} bytes"
-            )));
+impl State {
+    /// Skips the background writes before `now`, if run `number` is new.
+    pub(crate) fn follow_run(&mut self, number: u64, now: Instant) {
+        if self.clock_run_number.replace(number) != Some(number) {
+            self.background_clock = now;
         }
     }
-    Ok(())
 }
 
 impl<P: Platform> Guest<P> {
-    /// Creates a frozen guest on zeroed `storage`. `geometry` has passed [`validate_geometry`].
-    pub fn new(platform: P, storage: P::Storage, geometry: Geometry) -> Self {
-        let needs = Arc::<NeedTracker>::default();
-        let state = State {
-            pages: Pages::new(storage, geometry, needs.clone()),
-            device_state: DeviceState::default(),
-            phase: Phase::Restoring,
-            latest_instance: DriverInstance::default(),
-            run: None,
-            ended_run_count: 0,
-            background_clock: Instant::default(),
-        };
-        Self {
-            platform,
-            geometry,
-            state: Mutex::new(state),
-            admission: Admission::new(),
-            faults: FaultQueue::default(),
-            needs,
-        }
+    /// Creates the guest of `vm`.
+    pub fn new(platform: P, vm: Arc<VmState<P::Storage>>) -> Self {
+        Self { platform, vm, state: Mutex::default(), admission: Admission::new() }
     }
 
     /// Returns the guest's platform.
@@ -105,29 +52,22 @@ impl<P: Platform> Guest<P> {
 
     /// Returns the guest's geometry.
     pub fn geometry(&self) -> Geometry {
-        self.geometry
+        self.vm.pages.geometry()
+    }
+
+    /// Returns the guest's memory and disk.
+    pub fn pages(&self) -> &PageStore<P::Storage> {
+        &self.vm.pages
+    }
+
+    /// Returns the VM's run state.
+    pub fn run_state(&self) -> &RunState {
+        &self.vm.run
     }
 
     /// Returns whether the guest can change its contents or answer a request now.
     pub fn can_run(&self) -> bool {
-        self.state.lock().can_run(self.platform.now())
-    }
-
-    /// Returns the number and the lease deadline of the current run, if the guest can run now.
-    pub fn get_run(&self) -> Option<(u64, Instant)> {
-        let state = self.state.lock();
-        let run = state.run.as_ref().filter(|_| state.can_run(self.platform.now()))?;
-        Some((state.ended_run_count, run.lease.get_deadline(run.period)?))
-    }
-
-    /// Returns whether the last of `run` and `freeze` was not `run`.
-    pub fn is_frozen(&self) -> bool {
-        self.state.lock().run.is_none()
-    }
-
-    /// Returns whether [`Guest::exit`] has been called.
-    pub fn has_exited(&self) -> bool {
-        self.state.lock().phase == Phase::Exited
+        self.vm.run.can_run(self.platform.now())
     }
 
     /// Returns the number of write requests applied.
@@ -135,39 +75,27 @@ impl<P: Platform> Guest<P> {
         self.state.lock().device_state.write_sequence
     }
 
-    /// Returns the capture that has not ended yet, if there is one.
-    pub fn get_open_capture(&self) -> Option<CaptureNumber> {
-        self.state.lock().pages.get_open_capture()
+    /// Replaces the device state. `bytes` are empty for a VM that boots.
+    pub fn load_device_state(&self, bytes: &[u8]) -> Result<(), VmError> {
+        self.state.lock().device_state = DeviceState::decode(bytes, self.geometry())?;
+        Ok(())
     }
 
-    /// Returns whether the storage holds a part of a failed write, which reads and captures hide.
-    pub fn has_pending_undo(&self) -> bool {
-        self.state.lock().pages.has_pending_undo()
+    /// Returns the device state.
+    pub fn save_device_state(&self) -> Bytes {
+        self.state.lock().device_state.encode()
     }
 
-    /// Calls `inspect` with the guest's storage, under the guest's lock.
-    pub fn inspect_storage<T>(&self, inspect: impl FnOnce(&P::Storage) -> T) -> T {
-        inspect(&self.state.lock().pages.storage)
-    }
-
-    /// Forgets which pages are dirty, so that no existing snapshot can be the parent of an
-    /// incremental capture.
-    pub fn discard_dirty_tracking(&self) {
-        self.state.lock().pages.dirty = DirtyTracker::default();
+    /// Starts the background writes of a new run from now.
+    pub fn follow_run_state(&self) {
+        if !self.vm.run.is_frozen() {
+            self.state.lock().follow_run(self.vm.run.get_run_number(), self.platform.now());
+        }
     }
 
     /// Stops the guest for good, as the end of its process would.
     pub fn exit(&self) {
-        let mut state = self.state.lock();
-        self.end_run(&mut state);
-        state.phase = Phase::Exited;
-    }
-
-    /// Freezes the guest, and refuses the requests that it has admitted but not applied.
-    pub(crate) fn end_run(&self, state: &mut State<P::Storage>) {
-        if state.run.take().is_some() {
-            state.ended_run_count += 1;
-            self.admission.run_ended.notify_waiters();
-        }
+        let _state = self.state.lock();
+        self.vm.exit();
     }
 }

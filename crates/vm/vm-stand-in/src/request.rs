@@ -2,6 +2,7 @@
 
 use axum::extract::Query;
 use http::request::Parts;
+use sandplane_page_store::{Access, AccessKind};
 use sandplane_protocol::guest::{BackgroundWrites, ByteRange, DigestRequest, MAX_TRANSFER_BYTES};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_vm::{Device, Geometry};
@@ -92,6 +93,10 @@ pub(crate) fn validate_range(range: ByteRange, geometry: Geometry) -> Result<(),
     Err(ErrorCode::InvalidRequest.with_message(format_args!(
         "offset {offset} and length {length} are out of range: {device} has {device_bytes} bytes"
     )))
+}
+
+pub(crate) fn create_access(kind: AccessKind, range: ByteRange) -> Access {
+    Access { kind, device: range.device, offset: range.offset, length: range.length }
 }
 
 pub(crate) fn validate_digest(request: &DigestRequest, geometry: Geometry) -> Result<(), ApiError> {

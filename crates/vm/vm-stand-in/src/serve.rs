@@ -15,6 +15,7 @@ use futures::future::{self, Either};
 use http::request::Parts;
 use http_body_util::BodyExt;
 use parking_lot::MutexGuard;
+use sandplane_page_store::{AccessKind, LOST_PAGE, get_run_number, is_out_of_space};
 use sandplane_protocol::guest::{
     BackgroundWrites, ByteRange, Digest, DigestRequest, GuestStatus, MAX_TRANSFER_BYTES,
     WRITE_SEQUENCE_HEADER,
@@ -25,16 +26,14 @@ use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::VmError;
 use sha2::{Digest as _, Sha256};
-use tokio::sync::{Mutex, MutexGuard as AsyncMutexGuard, Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, MutexGuard as AsyncMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use crate::guest::State;
-use crate::paging::Access;
 use crate::request::{
-    Route, check_limit, parse_route, validate_background_writes, validate_digest, validate_range,
+    Route, check_limit, create_access, parse_route, validate_background_writes, validate_digest,
+    validate_range,
 };
-use crate::run_number::get_run_number;
-use crate::storage_needs::is_out_of_space;
-use crate::{AppliedWrite, Guest, LOST_PAGE, Platform};
+use crate::{AppliedWrite, Guest, Platform};
 
 /// A request that waits for a lost page fails once the storage has refused this many repairs. The
 /// agent frees space between them.
@@ -55,7 +54,6 @@ pub(crate) struct Admission {
     buffer_budget: Arc<Semaphore>,
     /// Held by the one request that is executing.
     pub(crate) execution: Mutex<()>,
-    pub(crate) run_ended: Notify,
 }
 
 /// A body and its share of the buffer budget.
@@ -118,7 +116,6 @@ impl Admission {
             request_slots: Semaphore::new(MAX_OPEN_REQUESTS),
             buffer_budget: Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES)),
             execution: Mutex::new(()),
-            run_ended: Notify::new(),
         }
     }
 
@@ -139,7 +136,7 @@ impl Admission {
     ) -> Result<Buffer, ApiError> {
         let header = head.headers.get(http::header::CONTENT_LENGTH);
         let declared_bytes =
-            header.and_then(|it| it.to_str().ok()?.parse().ok()).or(body.size_hint().exact());
+            header.and_then(|value| value.to_str().ok()?.parse().ok()).or(body.size_hint().exact());
         let expected_bytes = declared_bytes.unwrap_or(max_bytes);
         check_limit("body length", expected_bytes, max_bytes)?;
         let mut buffer = Buffer { data: Vec::new(), reservation: None };
@@ -172,9 +169,9 @@ impl<P: Platform> Guest<P> {
     /// The only error is [`VmError::Frozen`]: the request was not applied and never will be. If the
     /// guest stops between applying a request and answering it, the response is a 503.
     pub async fn serve_request(&self, request: Request) -> Result<Response, VmError> {
-        let mut run_ended = pin!(self.admission.run_ended.notified());
+        let mut run_ended = pin!(self.vm.run.wait_for_run_end());
         let run_number =
-            get_run_number(request.headers()).unwrap_or_else(|| self.state.lock().ended_run_count);
+            get_run_number(request.headers()).unwrap_or_else(|| self.vm.run.get_run_number());
         drop(self.lock_running(run_number).map_err(|_| VmError::Frozen)?);
         let Ok(_slot) = self.admission.request_slots.try_acquire() else {
             let message = format!("the guest has {MAX_OPEN_REQUESTS} open requests");
@@ -196,9 +193,10 @@ impl<P: Platform> Guest<P> {
             Err(Refusal::Frozen) => return Err(VmError::Frozen),
             Err(Refusal::Error(error)) => return Ok(error.into_response()),
             Err(Refusal::Storage(error)) => {
-                let code = match is_out_of_space(&error) {
-                    true => ErrorCode::NoCapacity,
-                    false => ErrorCode::Unavailable,
+                let code = if is_out_of_space(&error) {
+                    ErrorCode::NoCapacity
+                } else {
+                    ErrorCode::Unavailable
                 };
                 let message = format!("the VM's storage failed: {error}");
                 return Ok(code.with_message(message).into_response());
@@ -210,7 +208,7 @@ impl<P: Platform> Guest<P> {
             let message = "the VM was frozen or its lease expired during the request";
             return Ok(ErrorCode::Unavailable.with_message(message).into_response());
         }
-        self.record_answer();
+        self.pages().record_answer();
         Ok(response)
     }
 
@@ -219,29 +217,23 @@ impl<P: Platform> Guest<P> {
         MAX_OPEN_REQUESTS - self.admission.request_slots.available_permits()
     }
 
-    fn lock_running(&self, run_number: u64) -> Result<MutexGuard<'_, State<P::Storage>>, Refusal> {
+    fn lock_running(&self, run_number: u64) -> Result<MutexGuard<'_, State>, Refusal> {
         let state = self.state.lock();
-        let is_running = state.ended_run_count == run_number && state.can_run(self.platform.now());
-        is_running.then_some(state).ok_or(Refusal::Frozen)
+        match self.vm.run.get_run(self.platform.now()) {
+            Some((number, _)) if number == run_number => Ok(state),
+            _ => Err(Refusal::Frozen),
+        }
     }
 
-    /// Waits until no missing page blocks `access` to `range`, or until the run ends.
-    async fn lock_range(
-        &self,
-        run_number: u64,
-        range: ByteRange,
-        access: Access,
-    ) -> Result<MutexGuard<'_, State<P::Storage>>, Refusal> {
-        self.lock_present_range(range, access, || self.lock_running(run_number)).await
-    }
-
+    /// Waits until no missing page blocks an access to `range`, or until the run ends.
     async fn wait_for_pages(
         &self,
         run_number: u64,
         range: ByteRange,
-        access: Access,
+        kind: AccessKind,
     ) -> Result<(), Refusal> {
-        self.lock_range(run_number, range, access).await.map(drop)
+        let check_run = || self.lock_running(run_number).map(drop);
+        self.pages().wait_for_pages(create_access(kind, range), check_run).await
     }
 
     /// Waits until no other request is executing, and makes the background writes that are due.
@@ -262,38 +254,39 @@ impl<P: Platform> Guest<P> {
         range: ByteRange,
         buffer: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
-        let mut state = self.lock_range(run_number, range, Access::Read).await?;
+        self.wait_for_pages(run_number, range, AccessKind::Read).await?;
+        let _state = self.lock_running(run_number)?;
         buffer.clear();
         buffer.resize(range.length as usize, 0);
-        Ok(state.pages.read(range.device, range.offset, buffer)?)
+        Ok(self.pages().read(range.device, range.offset, buffer)?)
     }
 
     async fn receive(&self, run_number: u64, request: Request) -> Result<Operation, Refusal> {
         let (head, body) = request.into_parts();
-        Ok(match parse_route(&head, self.geometry)? {
+        Ok(match parse_route(&head, self.geometry())? {
             Route::Write { device, offset } => {
                 let body = self.admission.receive_body(&head, body, MAX_TRANSFER_BYTES).await?;
                 let range = ByteRange { device, offset, length: body.data.len() as u64 };
-                validate_range(range, self.geometry)?;
-                self.wait_for_pages(run_number, range, Access::Write).await?;
+                validate_range(range, self.geometry())?;
+                self.wait_for_pages(run_number, range, AccessKind::Write).await?;
                 Operation::Write(range, body)
             }
             Route::Read(range) => {
                 // Before the reservation, which would otherwise delay other large transfers.
-                self.wait_for_pages(run_number, range, Access::Read).await?;
+                self.wait_for_pages(run_number, range, AccessKind::Read).await?;
                 Operation::Read(range, self.admission.reserve_buffer(range.length).await)
             }
             Route::Digest => {
                 let body = self.admission.receive_body(&head, body, MAX_JSON_BYTES).await?;
                 let request = parse_json(&body.data)?;
-                validate_digest(&request, self.geometry)?;
+                validate_digest(&request, self.geometry())?;
                 Operation::Digest { request, _reservation: body.reservation }
             }
             Route::Status => Operation::Status,
             Route::SetBackgroundWrites => {
                 let body = self.admission.receive_body(&head, body, MAX_JSON_BYTES).await?;
                 let setting = parse_json(&body.data)?;
-                validate_background_writes(setting, self.geometry)?;
+                validate_background_writes(setting, self.geometry())?;
                 Operation::SetBackgroundWrites(setting)
             }
         })
@@ -311,15 +304,15 @@ impl<P: Platform> Guest<P> {
         loop {
             let wait = match self.execute(run_number, &mut operation).await {
                 Err(Refusal::Storage(error)) if error.kind() == LOST_PAGE => {
-                    let count = self.needs.get_refused_repair_count();
+                    let count = self.pages().needs().get_refused_repair_count();
                     if count - *first_refusal_count.get_or_insert(count) >= MAX_REFUSED_REPAIRS {
                         return Err(Refusal::Storage(error));
                     }
-                    Either::Left(self.needs.wait_for_repair())
+                    Either::Left(self.pages().needs().wait_for_repair())
                 }
                 Err(Refusal::Storage(error)) if is_out_of_space(&error) && !has_requested_space => {
                     has_requested_space = true;
-                    Either::Right(self.needs.wait_for_space())
+                    Either::Right(self.pages().needs().wait_for_space())
                 }
                 result => return result,
             };
@@ -341,11 +334,9 @@ impl<P: Platform> Guest<P> {
                 let write_sequence = write_sequence.saturating_add(1);
                 {
                     let mut state = self.lock_running(run_number)?;
-                    state.pages.write(range.device, range.offset, &body.data)?;
+                    self.pages().write(range.device, range.offset, &body.data)?;
                     state.device_state.write_sequence = write_sequence;
                 }
-                // The write may have replaced a missing page for which another request waits.
-                self.faults.resolved.notify_waiters();
                 self.platform.observe_write(AppliedWrite { range, write_sequence }, &body.data);
                 self.platform.yield_after_io(range.length).await;
                 Ok(Json(GuestStatus { write_sequence }).into_response())
@@ -364,7 +355,7 @@ impl<P: Platform> Guest<P> {
             Operation::SetBackgroundWrites(setting) => {
                 let mut state = self.lock_running(run_number)?;
                 state.device_state.background_writes =
-                    Some(setting).filter(|it| it.bytes_per_minute > 0);
+                    Some(setting).filter(|setting| setting.bytes_per_minute > 0);
                 state.background_clock = self.platform.now();
                 Ok(Json(GuestStatus { write_sequence }).into_response())
             }
@@ -383,7 +374,7 @@ impl<P: Platform> Guest<P> {
                 return Ok(digest);
             }
             for &range in &request.ranges {
-                self.wait_for_pages(run_number, range, Access::Read).await?;
+                self.wait_for_pages(run_number, range, AccessKind::Read).await?;
             }
             execution = self.start_execution(run_number).await?;
         }
@@ -405,9 +396,9 @@ impl<P: Platform> Guest<P> {
             for offset in (range.offset..end).step_by(DIGEST_STEP_BYTES as usize) {
                 let length = DIGEST_STEP_BYTES.min(end - offset);
                 let step = ByteRange { device: range.device, offset, length };
-                if self.state.lock().pages.find_blocking_page(step, Access::Read).is_some() {
+                if self.pages().is_blocked(create_access(AccessKind::Read, step)) {
                     drop(execution);
-                    self.wait_for_pages(run_number, step, Access::Read).await?;
+                    self.wait_for_pages(run_number, step, AccessKind::Read).await?;
                     execution = self.start_execution(run_number).await?;
                     if execution.get_content_version() != content_version {
                         return Ok(None);

@@ -15,10 +15,11 @@ use futures::{FutureExt, future, stream};
 use http::StatusCode;
 use http_body_util::BodyExt;
 use sandplane_lifecycle::{Incarnation, Instant, LeasePeriod, SnapshotId, VmId, VmSize};
+use sandplane_page_store::{Area, DriverInstance, LOST_PAGE, Lease, Storage, VmState};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::{Device, Geometry, StorageNeeds, VmError};
 
-use crate::{Area, DriverInstance, Guest, LOST_PAGE, Lease, MAX_OPEN_REQUESTS, Platform, Storage};
+use crate::{Guest, MAX_OPEN_REQUESTS, Platform};
 
 const DEVICE_BYTES: u64 = 64 << 20;
 const INSTANCE: DriverInstance = DriverInstance(1);
@@ -100,7 +101,7 @@ fn create_guest() -> Guest<TestMachine> {
     let areas = Area::ALL.map(|_| vec![0; DEVICE_BYTES as usize]);
     let size = VmSize { memory_bytes: DEVICE_BYTES, disk_bytes: DEVICE_BYTES };
     let geometry = Geometry { size, page_bytes: 16 };
-    Guest::new(machine.clone(), TestStorage { areas, machine }, geometry)
+    Guest::new(machine.clone(), Arc::new(VmState::new(TestStorage { areas, machine }, geometry)))
 }
 
 fn start_guest() -> Guest<TestMachine> {
@@ -146,13 +147,14 @@ fn half_a_write_is_hidden_until_it_can_be_undone() {
     }
     let id = SnapshotId { vm: VmId(1), incarnation: Incarnation(1), sequence: 1 };
     let (number, info) = guest.lock_control(INSTANCE).unwrap().capture(id, None, false).unwrap();
-    let read_capture = || guest.read_capture(number, Device::Memory, &info.pages[0]).unwrap();
-    assert!(guest.has_pending_undo() && read_capture().starts_with(b"old data"));
+    let read_capture =
+        || guest.pages().read_capture(number, Device::Memory, &info.pages[0]).unwrap();
+    assert!(guest.pages().has_pending_undo() && read_capture().starts_with(b"old data"));
 
     guest.platform().writable_bytes.store(u64::MAX, SeqCst);
     assert_eq!(serve(&guest, "PUT", "/memory?offset=2", "D").status(), StatusCode::OK);
     assert_eq!(read_memory(0), "olD ");
-    assert!(!guest.has_pending_undo() && read_capture().starts_with(b"old data"));
+    assert!(!guest.pages().has_pending_undo() && read_capture().starts_with(b"old data"));
     assert_eq!(guest.get_write_sequence(), 2);
 }
 
@@ -160,16 +162,16 @@ fn half_a_write_is_hidden_until_it_can_be_undone() {
 fn refused_write_is_repeated_once_after_the_agent_has_freed_space() {
     let guest = start_guest();
     let mut needs = StorageNeeds::default();
-    assert_eq!(guest.wait_for_storage_needs(&needs).now_or_never(), None);
+    assert_eq!(guest.pages().wait_for_storage_needs(&needs).now_or_never(), None);
     for (freed_bytes, expected) in [(4, StatusCode::OK), (0, StatusCode::SERVICE_UNAVAILABLE)] {
         guest.platform().writable_bytes.store(0, SeqCst);
         let mut write =
             guest.serve_request(create_request("PUT", "/disk?offset=0", "data")).boxed();
         assert!((&mut write).now_or_never().is_none());
-        needs = guest.wait_for_storage_needs(&needs).now_or_never().unwrap();
+        needs = guest.pages().wait_for_storage_needs(&needs).now_or_never().unwrap();
         assert!((&mut write).now_or_never().is_none());
         guest.platform().writable_bytes.store(freed_bytes, SeqCst);
-        assert_eq!(guest.wait_for_storage_needs(&needs).now_or_never(), None);
+        assert_eq!(guest.pages().wait_for_storage_needs(&needs).now_or_never(), None);
         assert_eq!(futures::executor::block_on(write).unwrap().status(), expected);
     }
     assert_eq!(guest.get_write_sequence(), 1);
@@ -201,7 +203,8 @@ fn read_of_a_lost_page_fails_once_the_storage_has_refused_three_repairs() {
 #[test]
 fn new_agent_learns_which_space_requests_are_handled() {
     let guest = start_guest();
-    let read_needs = |known: &StorageNeeds| guest.wait_for_storage_needs(known).now_or_never();
+    let read_needs =
+        |known: &StorageNeeds| guest.pages().wait_for_storage_needs(known).now_or_never();
     guest.platform().writable_bytes.store(0, SeqCst);
     let write = guest.serve_request(create_request("PUT", "/disk?offset=0", "data"));
     futures::executor::block_on(write).unwrap();

@@ -15,27 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessedPages, Capture, Device, Geometry, MissingPages, PageWriter, Pager, StorageNeeds,
+    VmError,
 };
-
-/// An operation on a VM failed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum VmError {
-    /// The VM's process has verifiably ended, and the operation can never succeed.
-    #[error("the VM has exited")]
-    Exited,
-    /// The VM is frozen or its lease has expired. A guest request was not applied.
-    #[error("the VM is frozen")]
-    Frozen,
-    /// A capture needs pages that the VM has yet to load.
-    #[error("a full capture needs {page_count} missing pages")]
-    MissingPages {
-        /// The number of missing pages.
-        page_count: u64,
-    },
-    /// Any other failure, such as a full disk. The VM may be alive, and a retry may succeed.
-    #[error("{0}")]
-    Failed(String),
-}
 
 /// What a driver knows about a VM that an earlier agent may have created.
 pub enum VmLookup {

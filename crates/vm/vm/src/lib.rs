@@ -4,11 +4,13 @@
 //! disk, and a serialized device state. VMs are separate processes that outlive the agent.
 
 mod driver;
+mod error;
 mod pages;
 mod paging;
 mod storage_needs;
 
-pub use driver::{AgentKey, Vm, VmDriver, VmError, VmLookup};
+pub use driver::{AgentKey, Vm, VmDriver, VmLookup};
+pub use error::{VmError, VmFailure, describe_failure};
 pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
 pub use paging::{AccessedPages, MissingPages, PageFault, Pager};
 pub use roaring::RoaringBitmap;

@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use sandplane_lifecycle::VmSize;
 use serde::{Deserialize, Serialize};
 
-use crate::VmError;
+use crate::{VmError, VmFailure};
 
 /// Page size of real VMs. Fleet-size simulations use smaller pages.
 pub const PAGE_BYTES: u32 = 4096;
@@ -47,6 +47,20 @@ impl Geometry {
     /// Returns the size of `device` in pages.
     pub fn page_count(&self, device: Device) -> u64 {
         self.device_bytes(device) / u64::from(self.page_bytes)
+    }
+
+    /// Checks that `data` is as long as the concatenation of `pages`.
+    pub fn validate_data_length(
+        &self,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> Result<(), VmFailure> {
+        let (actual_bytes, expected_bytes) =
+            (data.len() as u64, pages.len() * u64::from(self.page_bytes));
+        if actual_bytes != expected_bytes {
+            return Err(VmFailure::DataLength { actual_bytes, expected_bytes });
+        }
+        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_runtime::{Backoff, Task};
 use sandplane_snapshot::{VmStart, read_vm_origin};
-use sandplane_vm::{Vm, VmError, VmLookup};
+use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
@@ -197,7 +197,7 @@ impl VmTask {
                 }
             }
         };
-        match result.unwrap_or_else(|elapsed| Err(VmError::Failed(elapsed.to_string()))) {
+        match result.unwrap_or(Err(VmFailure::TimedOut.into())) {
             Ok(output) => {
                 self.backoff = None;
                 return Some(output);

@@ -245,12 +245,7 @@ impl Upload<'_> {
         let mut chunks = Vec::new();
         for (device, pages) in split_devices(addresses) {
             let data = self.request.capture.read_pages(device, &pages).await?;
-            let (actual, expected) =
-                (data.len(), pages.len() * u64::from(self.geometry.page_bytes));
-            if actual as u64 != expected {
-                let cause = format!("read {actual} bytes of {device:?} pages; expected {expected}");
-                return Err(VmError::Failed(cause));
-            }
+            self.geometry.validate_data_length(&pages, &data)?;
             chunks.push(data);
         }
         Ok(chunks)

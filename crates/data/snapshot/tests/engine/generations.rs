@@ -195,7 +195,9 @@ fn vm_that_exits_at_a_clean_page_is_saved_without_compaction() {
         for page in (0..128).filter(|page| page % 32 != 0) {
             session.vm.write(Device::Memory, page..page + 1, 2);
         }
-        for error in [Some(VmError::Exited), Some(VmError::Failed("lost page".into())), None] {
+        for error in
+            [Some(VmError::Exited), Some(VmError::from_io("access pages", "lost page")), None]
+        {
             let mut capture = session.vm.capture(true);
             Arc::get_mut(&mut capture).unwrap().clean_page_error = error.clone();
             let mut request = session.create_request(true);

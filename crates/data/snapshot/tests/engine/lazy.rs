@@ -302,7 +302,7 @@ fn nothing_is_downloaded_again_while_installs_fail() {
     run_lazy_test(async |host| {
         let engine = host.start_engine(0, 0).await;
         let (pager, loader) = host.restore_lazily(&engine).await;
-        *pager.install_error.lock() = Some(VmError::Failed("the disk is full".into()));
+        *pager.install_error.lock() = Some(VmError::from_io("access pages", "the disk is full"));
         let count_requests = async || {
             assert!(matches!(
                 loader.load_pages(LoadScope::All).await,

@@ -136,7 +136,7 @@ fn capture_failures_are_retried_until_the_vm_exits() {
         let mut session = Session::with_packs("alice", 4);
         let capture = session.vm.capture(true);
         let request = UploadRequest { capture: capture.clone(), ..session.create_request(true) };
-        let failure = VmError::Failed("I/O error".into());
+        let failure = VmError::from_io("access pages", "I/O error");
         capture.failures.lock().extend(vec![Some(failure.clone()); 100]);
         let snapshot = fixture.engine.upload(request.clone()).await.unwrap();
         fixture.check_restore(&snapshot, &session.vm).await.unwrap();

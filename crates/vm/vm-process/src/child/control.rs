@@ -1,4 +1,4 @@
-//! Applies a driver's commands to the guest.
+//! Applies a driver's commands to the VM.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use futures::future::{self, Either};
 use rustix::buffer::spare_capacity;
-use sandplane_vm::{CaptureInfo, Device, MissingPages, PAGE_BYTES, VmError};
-use sandplane_vm_stand_in::{Area, CaptureNumber};
+use sandplane_page_store::{Area, CaptureNumber};
+use sandplane_vm::{CaptureInfo, Device, MissingPages, PAGE_BYTES, VmError, describe_failure};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
@@ -28,22 +28,14 @@ pub(super) async fn serve_connection(server: Arc<VmServer>, mut stream: UnixStre
     while let Ok(frame) = receive_frame(&mut stream).await {
         let reply = apply_command(&server, &mut stream, frame, &mut capture)
             .await
-            .unwrap_or_else(|error| Frame::new(describe_error(error), Bytes::new()));
-        server.activity.notify_one();
+            .unwrap_or_else(Frame::from);
         let descriptors: Vec<_> = reply.descriptors.iter().map(AsFd::as_fd).collect();
         if send_frame(&mut stream, &reply.message, &reply.payload, &descriptors).await.is_err() {
             break;
         }
     }
     if let Some(number) = capture {
-        server.guest.release_capture(number);
-    }
-}
-
-fn describe_error(error: VmError) -> Reply {
-    match error {
-        VmError::MissingPages { page_count } => Reply::LacksPages(page_count),
-        error => Reply::Failed(error.to_string()),
+        server.vm.pages.release_capture(number);
     }
 }
 
@@ -54,98 +46,94 @@ async fn apply_command(
     capture: &mut Option<CaptureNumber>,
 ) -> Result<Frame<Reply>, VmError> {
     let Frame { message: CommandMessage { instance, command }, payload, mut descriptors } = frame;
-    let lock_control = || server.guest.lock_control(instance);
-    let lock_for_restore = || {
-        if let (false, Some(monitor)) = (lock_control()?.has_run(), &server.monitor) {
-            monitor.unload_guest();
-        }
-        lock_control()
+    let (backend, store) = (&server.backend, &server.vm.pages);
+    let start_control = || server.vm.start_control(instance);
+    let start_restore_control = || {
+        start_control()?.continue_restore()?;
+        backend.unload_guest();
+        start_control()
     };
     match command {
-        Command::Reset(size) => lock_for_restore()?.reset(size)?,
+        Command::Reset(size) => start_restore_control()?.reset(size)?,
         Command::WritePages(device, pages) => {
-            lock_for_restore()?.write_pages(device, &pages, &payload)?;
+            start_restore_control()?.write_pages(device, &pages, &payload)?;
         }
-        Command::FinishRestore { base } => match &server.monitor {
-            None => lock_control()?.finish_restore(&payload, base)?,
-            Some(monitor) => {
-                // Dirty tracking starts first, because loading a device can write guest memory.
-                lock_for_restore()?.finish_restore(&[], base)?;
-                monitor.load_guest(payload).await?;
-            }
-        },
+        Command::FinishRestore { base } => {
+            // Dirty tracking starts first, because loading a device can write guest memory.
+            start_restore_control()?.finish_restore(base)?;
+            backend.load_guest(payload).await?;
+        }
         Command::Run(period) => {
-            server.get_monitored_guest()?;
+            let (control, guest) = (start_control()?, server.get_guest()?);
             let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
-            let page = descriptor
-                .and_then(SharedPage::map)
-                .map_err(|error| VmError::Failed(format!("cannot map the lease: {error}")))?;
-            let run_number = lock_control()?.run(Arc::new(LeasePage::new(page)), period)?;
-            apply_run_state(server).await;
+            let page =
+                descriptor.and_then(SharedPage::map).map_err(describe_failure("map the lease"))?;
+            let run_number = control.run(Arc::new(LeasePage::new(page)), period)?;
+            run_with_overflow(server, guest.apply_run_state()).await;
             return Ok(Frame::new(Reply::Running(run_number), Bytes::new()));
         }
         Command::Freeze => {
-            lock_control()?.freeze();
-            apply_run_state(server).await;
+            let control = start_control()?;
+            // A guest that is not loaded is frozen already.
+            if let Some(guest) = backend.get_guest() {
+                guest.collect_writes();
+                control.freeze();
+                run_with_overflow(server, guest.apply_run_state()).await;
+            }
         }
         Command::HasRun => {
-            return Ok(Frame::new(Reply::HasRun(lock_control()?.has_run()), Bytes::new()));
+            return Ok(Frame::new(Reply::HasRun(start_control()?.has_run()), Bytes::new()));
         }
         Command::IsFrozen => {
-            return Ok(Frame::new(Reply::IsFrozen(lock_control()?.is_frozen()), Bytes::new()));
+            return Ok(Frame::new(Reply::IsFrozen(start_control()?.is_frozen()), Bytes::new()));
         }
         Command::Capture { id, parent, force_full } => {
-            let paused = match server.get_monitored_guest()? {
-                Some(guest) => Some(run_with_overflow(server, guest.pause_guest()).await?),
-                None => None,
-            };
-            let (number, mut info) = lock_control()?.capture(id, parent, force_full)?;
-            if let Some(paused) = &paused {
-                info.device_state = paused.device_state.clone();
-            }
+            let paused = run_with_overflow(server, server.get_guest()?.pause_guest()).await?;
+            let (number, mut info) = start_control()?.capture(id, parent, force_full)?;
+            info.device_state = paused.device_state.clone();
             *capture = Some(number);
             return describe_capture(server, number, info).map_err(|error| {
-                server.guest.release_capture(number);
-                VmError::Failed(format!("cannot share the VM's files: {error}"))
+                store.release_capture(number);
+                VmError::from_io("share the VM's files", error)
             });
         }
         Command::ReadCapture(number, device, pages) => {
-            return Ok(Frame::new(Reply::Done, server.guest.read_capture(number, device, &pages)?));
+            return Ok(Frame::new(Reply::Done, store.read_capture(number, device, &pages)?));
         }
-        Command::ReleaseCapture(number) => server.guest.release_capture(number),
+        Command::ReleaseCapture(number) => store.release_capture(number),
         Command::MarkMissing(pages) => {
-            lock_for_restore()?.mark_missing(MissingPages { pages, source: payload })?;
+            start_restore_control()?.mark_missing(MissingPages { pages, source: payload })?;
         }
         Command::InstallPages(device, pages) => {
-            lock_control()?.install_pages(device, &pages, &payload)?;
+            start_control()?.install_pages(device, &pages, &payload)?;
         }
         Command::InstallStagedPages(device, pages) => {
             let data = read_staged_pages(descriptors.pop(), pages.len())
-                .map_err(|error| VmError::Failed(format!("cannot read staged pages: {error}")))?;
-            lock_control()?.install_pages(device, &pages, &data)?;
+                .map_err(describe_failure("read staged pages"))?;
+            start_control()?.install_pages(device, &pages, &data)?;
         }
         Command::GetMissingPages => {
-            let MissingPages { pages, source } = lock_control()?.get_missing_pages();
+            let MissingPages { pages, source } = start_control()?.get_missing_pages();
             return Ok(Frame::new(Reply::MissingPages(pages), source));
         }
         Command::WaitForFault { previous } => {
-            let fault = wait_while_connected(stream, server.guest.wait_for_fault(previous)).await?;
+            let fault = wait_while_connected(stream, store.wait_for_fault(previous)).await?;
             return Ok(Frame::new(Reply::Fault(fault), Bytes::new()));
         }
         Command::WaitForReboot { known_count } => {
-            if let Some(monitor) = &server.monitor {
-                let count =
-                    wait_while_connected(stream, monitor.wait_for_reboot(known_count)).await?;
+            if let Some(count) =
+                wait_while_connected(stream, backend.wait_for_reboot(known_count)).await?
+            {
                 return Ok(Frame::new(Reply::RebootCount(count), Bytes::new()));
             }
         }
         Command::WaitForStorageNeeds(known) => {
-            let wait = server.guest.wait_for_storage_needs(&known);
+            let wait = store.wait_for_storage_needs(&known);
             let needs = wait_while_connected(stream, wait).await?;
             return Ok(Frame::new(Reply::StorageNeeds(needs), Bytes::new()));
         }
         Command::RepairPages(device, pages) => {
-            if let Some(page) = lock_control()?.repair_pages(device, &pages, &payload)? {
+            if let Some(page) = start_control()?.repair_pages(device, &pages, &payload)? {
                 let offset = u64::from(page) * u64::from(PAGE_BYTES);
                 let mismatch = PageFileError::Mismatch { offset };
                 exit_with_loss(
@@ -155,13 +143,13 @@ async fn apply_command(
             }
         }
         Command::TakeAccessedPages => {
-            let pages = lock_control()?.take_accessed_pages();
+            let pages = start_control()?.take_accessed_pages();
             return Ok(Frame::new(Reply::AccessedPages(pages), Bytes::new()));
         }
         Command::CountDirtyPages { parent } => {
-            let guest = server.get_monitored_guest()?;
-            let is_exact = guest.is_none_or(|guest| !guest.has_unflushed_changes());
-            let page_count = is_exact.then_some(lock_control()?.count_dirty_pages(parent));
+            // A guest that is not loaded has made no write.
+            let is_exact = backend.get_guest().is_none_or(|guest| guest.collect_writes());
+            let page_count = is_exact.then_some(start_control()?.count_dirty_pages(parent));
             return Ok(Frame::new(Reply::DirtyPageCount(page_count), Bytes::new()));
         }
     }
@@ -185,27 +173,20 @@ async fn wait_while_connected<T>(
 ) -> Result<T, VmError> {
     match future::select(pin!(wait), pin!(stream.read_u8())).await {
         Either::Left((output, _)) => Ok(output),
-        Either::Right(_) => Err(VmError::Failed("the wait was cancelled".into())),
+        Either::Right(_) => Err(VmError::from_io("wait", "the driver has closed the connection")),
     }
 }
 
-async fn apply_run_state(server: &VmServer) {
-    if let Ok(Some(guest)) = server.get_monitored_guest() {
-        run_with_overflow(server, guest.apply_run_state()).await;
-    }
-}
-
-/// Runs `operation`, which stops or saves a monitor's guest, without waiting for a full disk. At all
+/// Runs `operation`, which stops or saves the guest, without waiting for a full disk. At all
 /// other times a full disk blocks the guest, and fails a restore.
 async fn run_with_overflow<T>(server: &VmServer, operation: impl Future<Output = T>) -> T {
-    server.guest.inspect_storage(|it| it.overflow_user_count.fetch_add(1, SeqCst));
+    server.vm.pages.inspect_storage(|storage| storage.overflow_user_count.fetch_add(1, SeqCst));
     let output = operation.await;
-    server.guest.inspect_storage(|it| it.overflow_user_count.fetch_sub(1, SeqCst));
+    server.vm.pages.inspect_storage(|storage| storage.overflow_user_count.fetch_sub(1, SeqCst));
     output
 }
 
-/// The guest has not changed since it made capture `number`: a stand-in runs on this thread, and a
-/// monitor is paused.
+/// The guest has been paused since capture `number` was made.
 fn describe_capture(
     server: &VmServer,
     number: CaptureNumber,
@@ -214,17 +195,19 @@ fn describe_capture(
     // Raising the count also ends direct reads of the previous capture.
     let counter = &server.change_counter.words()[0];
     let change_count = counter.fetch_add(1, SeqCst) + 1;
-    if server.guest.has_pending_undo() || server.guest.inspect_storage(FileStorage::has_overflowed)
+    if server.vm.pages.has_pending_undo()
+        || server.vm.pages.inspect_storage(FileStorage::has_overflowed)
     {
         // The files hold a part of a refused write, or lack pages. Only the guest can read them.
         counter.fetch_add(1, SeqCst);
     }
-    server.guest.inspect_storage(|storage| {
+    server.vm.pages.inspect_storage(|storage| {
         let [memory, disk] = Device::ALL.map(|device| &storage.files[Area::Live(device).index()]);
         let checksums = disk.checksums.iter().chain(&memory.checksums).map(AsFd::as_fd);
         let shared = [memory.data.as_fd(), disk.data.as_fd(), server.change_counter.as_fd()];
         let shared = shared.into_iter().chain(checksums);
-        let descriptors = shared.map(|it| it.try_clone_to_owned()).collect::<Result<_, _>>()?;
+        let descriptors =
+            shared.map(|descriptor| descriptor.try_clone_to_owned()).collect::<Result<_, _>>()?;
         let CaptureInfo { device_state, pages, clean_pages, is_incremental, .. } = info;
         let reply = CaptureReply { number, pages, is_incremental, change_count };
         Ok(Frame {

@@ -1,9 +1,10 @@
 //! The VM process: one thread that serves control commands and guest requests.
 
+mod backend;
 mod control;
-mod http;
-mod monitor;
 mod overflow;
+mod requests;
+mod stand_in;
 mod storage;
 
 use std::fmt::Display;
@@ -14,86 +15,46 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sandplane_lifecycle::Instant;
+use sandplane_page_store::validate_geometry;
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm::VmError;
-use sandplane_vm_stand_in::{Guest, Platform, validate_geometry};
+use sandplane_vm::{VmError, VmFailure};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::Notify;
 
-pub use self::monitor::{Monitor, MonitoredGuest, MonitoredVm, PausedGuest, ProcessGuest};
-pub use self::storage::LOST_PAGES_EXIT_CODE;
-use self::storage::{FileStorage, MemoryBacking};
+pub use self::backend::{
+    BackendContext, LoadedGuest, PausedGuest, ProcessPages, ProcessVm, VmBackend,
+};
+pub use self::stand_in::run_vm_process;
+use self::storage::FileStorage;
+pub use self::storage::{LOST_PAGES_EXIT_CODE, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::shared_page::SharedPage;
-use crate::wire::{AGENT_REVISION, CommandMessage, Reply, receive_frame, send_frame};
+use crate::wire::{AGENT_REVISION, CommandMessage, Frame, receive_frame, send_frame};
 
-const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(100);
-/// Without it, background installs would take most of the thread from a long request.
-const GUEST_TIME_SLICE: Duration = Duration::from_millis(4);
 const BIND_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
-/// The machine of a VM process.
-#[derive(Default)]
-pub struct ProcessPlatform {
-    /// When a guest request next lets other tasks run.
-    time_slice_end: Mutex<Instant>,
-}
-
-impl Platform for ProcessPlatform {
-    type Storage = FileStorage;
-
-    fn now(&self) -> Instant {
-        read_boot_clock()
-    }
-
-    async fn yield_after_io(&self, _byte_count: u64) {
-        if self.now() >= *self.time_slice_end.lock() {
-            tokio::task::yield_now().await;
-            *self.time_slice_end.lock() = self.now() + GUEST_TIME_SLICE;
-        }
-    }
-}
-
 struct VmServer {
-    guest: Arc<ProcessGuest>,
-    /// Without one, the stand-in guest serves requests.
-    monitor: Option<Arc<dyn Monitor>>,
+    vm: Arc<ProcessVm>,
+    backend: Box<dyn VmBackend>,
     /// Its first word rises with each capture, and before each change of pages that one may hold.
     change_counter: Arc<SharedPage>,
-    /// Notified after each command and request, which may have started background writes.
-    activity: Notify,
 }
 
 impl VmServer {
-    /// Returns `None` for a stand-in, and fails if the monitor has not loaded its guest.
-    fn get_monitored_guest(&self) -> Result<Option<Arc<dyn MonitoredGuest>>, VmError> {
-        let describe = || VmError::Failed("the VM's restore has not finished".into());
-        self.monitor.as_ref().map(|monitor| monitor.get_guest().ok_or_else(describe)).transpose()
+    fn get_guest(&self) -> Result<Arc<dyn LoadedGuest>, VmFailure> {
+        self.backend.get_guest().ok_or(VmFailure::RestoreUnfinished)
     }
 }
 
 /// Runs this process as the VM that a [`ProcessDriver`](crate::ProcessDriver) started, until it is
 /// killed. The last two arguments of the process are its host's data directory and its name.
+/// `start_backend` is called inside the runtime.
 ///
 /// Call this outside any tokio runtime. It returns only if the VM cannot start.
-pub fn run_vm_process() -> io::Result<()> {
-    serve_vm(MemoryBacking::Anonymous, |_| Ok(None))
-}
-
-/// Like [`run_vm_process`], with the monitor that `start_monitor` returns inside the runtime.
-pub fn run_monitored_vm_process(
-    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
-) -> io::Result<()> {
-    serve_vm(MemoryBacking::File, start_monitor)
-}
-
-fn serve_vm(
+pub fn run_backend_process(
     memory_backing: MemoryBacking,
-    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+    start_backend: impl FnOnce(BackendContext) -> io::Result<Box<dyn VmBackend>>,
 ) -> io::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
     let identity = arguments
@@ -115,15 +76,16 @@ fn serve_vm(
         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
         stream.set_nonblocking(true)?;
         let mut stream = UnixStream::from_std(stream)?;
-        match start_server(data_dir, &name, memory_backing, start_monitor) {
+        match start_server(data_dir, &name, memory_backing, start_backend) {
             Ok(server) => {
-                tokio::spawn(control::serve_connection(server.clone(), stream));
-                make_background_writes(&server).await
+                control::serve_connection(server, stream).await;
+                std::future::pending().await
             }
             Err(error) => {
                 receive_frame::<CommandMessage>(&mut stream).await?;
-                let reply = Reply::Failed(format!("cannot start VM {}: {error}", name.key));
-                send_frame(&mut stream, &reply, &[], &[]).await.and(Err(error))
+                let reply =
+                    Frame::from(VmError::from_io(format_args!("start VM {}", name.key), &error));
+                send_frame(&mut stream, &reply.message, &reply.payload, &[]).await.and(Err(error))
             }
         }
     })
@@ -143,7 +105,9 @@ fn detach_from_agent() -> io::Result<()> {
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     for entry in fs::read_dir("/proc/self/fd")? {
         let descriptor = entry?.file_name().to_str().and_then(|name| name.parse::<RawFd>().ok());
-        let Some(descriptor) = descriptor.filter(|&it| it > libc::STDERR_FILENO) else { continue };
+        let Some(descriptor) = descriptor.filter(|&number| number > libc::STDERR_FILENO) else {
+            continue;
+        };
         // SAFETY: Rust opens every descriptor with `FD_CLOEXEC`, so one without that flag was
         // inherited, and nothing in this process owns it.
         unsafe {
@@ -174,7 +138,7 @@ fn start_server(
     data_dir: &Path,
     name: &VmName,
     memory_backing: MemoryBacking,
-    start_monitor: impl FnOnce(MonitoredVm) -> io::Result<Option<Arc<dyn Monitor>>>,
+    start_backend: impl FnOnce(BackendContext) -> io::Result<Box<dyn VmBackend>>,
 ) -> io::Result<Arc<VmServer>> {
     // Such an agent could run this VM, but never capture it.
     if std::env::var(AGENT_REVISION.0).as_deref() != Ok(AGENT_REVISION.1) {
@@ -192,11 +156,11 @@ fn start_server(
     let directory = VmDirectory::new(data_dir, &name.key);
     let storage =
         FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
-    let guest = Arc::new(Guest::new(ProcessPlatform::default(), storage, geometry));
-    let monitor = start_monitor(MonitoredVm { guest: guest.clone(), directory: directory.path })?;
-    let server = Arc::new(VmServer { guest, monitor, change_counter, activity: Notify::new() });
+    let vm = Arc::new(ProcessVm::new(storage, geometry));
+    let backend = start_backend(BackendContext { vm: vm.clone(), directory: directory.path })?;
+    let server = Arc::new(VmServer { vm, backend, change_counter });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
-    tokio::spawn(accept_connections(guest_listener, server.clone(), http::serve_connection));
+    tokio::spawn(accept_connections(guest_listener, server.clone(), serve_guest_connection));
     Ok(server)
 }
 
@@ -217,11 +181,9 @@ async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-async fn make_background_writes(server: &VmServer) -> ! {
-    loop {
-        server.activity.notified().await;
-        while server.guest.make_background_writes() {
-            tokio::time::sleep(BACKGROUND_WRITE_INTERVAL).await;
-        }
+async fn serve_guest_connection(server: Arc<VmServer>, stream: UnixStream) {
+    match server.backend.get_guest() {
+        Some(guest) => guest.serve_connection(stream).await,
+        None => requests::serve_connection(stream, |_| std::future::ready(None)).await,
     }
 }

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
+use sandplane_page_store::{Area, LOST_PAGE, Storage};
 use sandplane_vm::{Device, Geometry};
-use sandplane_vm_stand_in::{Area, LOST_PAGE, Storage};
 
 use super::exit_vm_process;
 use super::overflow::{Overflow, OverflowLimits};
@@ -23,7 +23,7 @@ pub const LOST_PAGES_EXIT_CODE: i32 = 65;
 
 /// What holds a VM's memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum MemoryBacking {
+pub enum MemoryBacking {
     /// A memfd, so that no access waits for the writeback of a busy disk.
     Anonymous,
     /// A file, whose cached pages the kernel can reclaim. A monitor maps a second copy of them.

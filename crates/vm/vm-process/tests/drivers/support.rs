@@ -198,7 +198,7 @@ pub(crate) async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 
 pub(crate) fn assert_failed<T>(result: Result<T, VmError>, expected_text: &str) {
     match result.map(drop) {
-        Err(VmError::Failed(message)) if message.contains(expected_text) => {}
+        Err(VmError::Failed(failure)) if failure.to_string().contains(expected_text) => {}
         other => panic!("expected a failure with {expected_text:?}, got {other:?}"),
     }
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use sandplane_lifecycle::VmPlatform;
 use sandplane_runtime_tokio::read_boot_clock;
 use sandplane_vm::VmError;
-use sandplane_vm_process::{MonitoredGuest, PausedGuest, exit_vm_process};
+use sandplane_vm_process::{LoadedGuest, PausedGuest, exit_vm_process};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
@@ -122,7 +122,7 @@ impl Controller {
 
     /// Returns how long the published value stays valid.
     pub(super) fn publish_allowed_run(&self) -> Duration {
-        let run = self.launcher.guest.get_run();
+        let run = self.launcher.vm.run.get_run(read_boot_clock());
         self.watchdog.update_deadline(run.map(|(_, deadline)| deadline));
         let number = run.map(|(number, _)| number);
         self.allowed_run.send_if_modified(|it| std::mem::replace(it, number) != number);
@@ -178,10 +178,10 @@ impl Controller {
     /// Separates the reads of the first request from those of the minute after it.
     pub(super) fn record_answer(&self) {
         self.first_answer.call_once(|| {
-            let (devices, guest) = (self.launcher.devices.clone(), self.launcher.guest.clone());
+            let (devices, vm) = (self.launcher.devices.clone(), self.launcher.vm.clone());
             tokio::spawn(async move {
                 devices.record_preloaded_reads().await;
-                guest.record_answer();
+                vm.pages.record_answer();
                 for _ in 0..READ_SAMPLE_COUNT {
                     tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
                     devices.record_preloaded_reads().await;
@@ -191,7 +191,11 @@ impl Controller {
     }
 
     pub(super) fn is_run_allowed(&self, number: u64) -> bool {
-        self.launcher.guest.get_run().is_some_and(|(allowed, _)| allowed == number)
+        self.launcher
+            .vm
+            .run
+            .get_run(read_boot_clock())
+            .is_some_and(|(allowed, _)| allowed == number)
     }
 
     pub(super) fn has_boot_files(&self) -> bool {
@@ -221,7 +225,7 @@ impl Controller {
     /// Returns the run that `machine` should be in.
     fn select_run(&self, machine: &Machine) -> Option<u64> {
         let is_boot_awaited = machine.is_booting() && self.boot_waiter_count.load(SeqCst) > 0;
-        let number = self.launcher.guest.get_run().map(|(number, _)| number);
+        let number = self.launcher.vm.run.get_run(read_boot_clock()).map(|(number, _)| number);
         number.or(is_boot_awaited.then_some(BOOT_RUN_NUMBER))
     }
 
@@ -334,7 +338,7 @@ impl Controller {
 
     async fn flush_guest(&self, state: &MachineState) -> io::Result<Bytes> {
         self.launcher.devices.record_preloaded_reads().await;
-        if self.launcher.guest.inspect_storage(|it| it.take_read_failure()) {
+        if self.launcher.vm.pages.inspect_storage(|it| it.take_read_failure()) {
             self.has_unflushed_changes.store(true, SeqCst);
         }
         if self.has_unflushed_changes.load(SeqCst) {
@@ -388,17 +392,17 @@ impl MachineState {
 }
 
 #[async_trait]
-impl MonitoredGuest for Controller {
+impl LoadedGuest for Controller {
     async fn apply_run_state(&self) {
         self.publish_allowed_run();
-        if self.launcher.guest.is_frozen() {
+        if self.launcher.vm.run.is_frozen() {
             self.update_machine(&mut *self.state.lock().await).await;
         }
     }
 
-    fn has_unflushed_changes(&self) -> bool {
+    fn collect_writes(&self) -> bool {
         // A guest that may run is about to be resumed, if it has not been yet.
-        self.launcher.guest.can_run() || self.has_unflushed_changes.load(SeqCst)
+        !self.launcher.vm.run.can_run(read_boot_clock()) && !self.has_unflushed_changes.load(SeqCst)
     }
 
     async fn pause_guest(&self) -> Result<PausedGuest, VmError> {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_vm_process::MonitoredVm;
+use sandplane_vm_process::BackendContext;
 
 use super::copies::DeviceCopies;
 use super::fuse::FuseDevices;
@@ -24,12 +24,12 @@ pub(super) enum Devices {
 }
 
 impl Devices {
-    pub(super) fn create(mode: RestoreMode, vm: Arc<MonitoredVm>) -> io::Result<Self> {
+    pub(super) fn create(mode: RestoreMode, context: &BackendContext) -> io::Result<Self> {
         Ok(match mode {
-            RestoreMode::Lazy => Self::Fuse(Arc::new(FuseDevices::mount(vm)?)),
-            RestoreMode::Eager | RestoreMode::EagerBuffered => {
-                Self::Copies(Arc::new(DeviceCopies::create(vm, mode)?))
-            }
+            RestoreMode::Lazy => Self::Fuse(Arc::new(FuseDevices::mount(context.vm.clone())?)),
+            RestoreMode::Eager | RestoreMode::EagerBuffered => Self::Copies(Arc::new(
+                DeviceCopies::create(context.vm.clone(), &context.directory, mode)?,
+            )),
         })
     }
 

@@ -25,7 +25,7 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid};
 use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{Device, PAGE_BYTES, RoaringBitmap};
-use sandplane_vm_process::{MonitoredVm, ProcessGuest};
+use sandplane_vm_process::ProcessVm;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -50,7 +50,7 @@ type Detachment = Arc<Mutex<CancellationToken>>;
 
 pub(super) struct FuseDevices {
     mount: OwnedFd,
-    vm: Arc<MonitoredVm>,
+    vm: Arc<ProcessVm>,
     notifier: Notifier,
     detachment: Detachment,
     disk_interruption: Arc<Notify>,
@@ -77,12 +77,12 @@ pub(crate) fn probe_fuse() -> io::Result<()> {
 }
 
 impl FuseDevices {
-    pub(super) fn mount(vm: Arc<MonitoredVm>) -> io::Result<Self> {
+    pub(super) fn mount(vm: Arc<ProcessVm>) -> io::Result<Self> {
         let (device, mount) = create_mount()?;
         let (detachment, disk_interruption): (Detachment, Arc<Notify>) = Default::default();
         let blocked_operations = TaskTracker::new();
         let server = DeviceServer {
-            guest: vm.guest.clone(),
+            vm: vm.clone(),
             runtime: Handle::current(),
             detachment: detachment.clone(),
             disk_interruption: disk_interruption.clone(),
@@ -154,7 +154,7 @@ impl FuseDevices {
 }
 
 struct DeviceServer {
-    guest: Arc<ProcessGuest>,
+    vm: Arc<ProcessVm>,
     runtime: Handle,
     detachment: Detachment,
     disk_interruption: Arc<Notify>,
@@ -167,7 +167,7 @@ fn get_device(inode: INodeNo) -> Option<Device> {
 
 impl DeviceServer {
     fn get_attributes(&self, inode: INodeNo) -> FileAttr {
-        let size = get_device(inode).map(|device| self.guest.geometry().device_bytes(device));
+        let size = get_device(inode).map(|device| self.vm.pages.geometry().device_bytes(device));
         let time = SystemTime::UNIX_EPOCH;
         FileAttr {
             ino: inode,
@@ -191,7 +191,7 @@ impl DeviceServer {
     /// Returns the device of `inode`, and how many of `length` bytes at `offset` lie inside it.
     fn clamp_range(&self, inode: INodeNo, offset: u64, length: usize) -> Option<(Device, usize)> {
         let device = get_device(inode)?;
-        let remaining_bytes = self.guest.geometry().device_bytes(device).checked_sub(offset)?;
+        let remaining_bytes = self.vm.pages.geometry().device_bytes(device).checked_sub(offset)?;
         Some((device, remaining_bytes.min(length as u64) as usize))
     }
 
@@ -264,10 +264,10 @@ impl Filesystem for DeviceServer {
         let Some((device, length)) = self.clamp_range(inode, offset, size as usize) else {
             return reply.data(&[]);
         };
-        let guest = self.guest.clone();
+        let vm = self.vm.clone();
         self.start_operation(device, async move {
             let mut data = vec![0; length];
-            while guest.read_device(device, offset, &mut data).await.is_err() {
+            while vm.pages.read_device(device, offset, &mut data).await.is_err() {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
             }
             reply.data(&data);
@@ -290,9 +290,9 @@ impl Filesystem for DeviceServer {
         let Some((device, _)) = range.filter(|&(_, length)| length == data.len()) else {
             return reply.error(Errno::ENOSPC);
         };
-        let (guest, data) = (self.guest.clone(), data.to_vec());
+        let (vm, data) = (self.vm.clone(), data.to_vec());
         self.start_operation(device, async move {
-            while guest.write_device(device, offset, &data).await.is_err() {
+            while vm.pages.write_device(device, offset, &data).await.is_err() {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
             }
             reply.written(data.len() as u32);
@@ -316,9 +316,9 @@ impl Filesystem for DeviceServer {
         let Some((Device::Disk, length)) = range else {
             return reply.error(Errno::EOPNOTSUPP);
         };
-        let (guest, mut remaining_range) = (self.guest.clone(), offset..offset + length as u64);
+        let (vm, mut remaining_range) = (self.vm.clone(), offset..offset + length as u64);
         self.start_operation(Device::Disk, async move {
-            while zero_disk_range(&guest, &mut remaining_range).await.is_err() {
+            while zero_disk_range(&vm.pages, &mut remaining_range).await.is_err() {
                 tokio::time::sleep(STORAGE_RETRY_DELAY).await;
             }
             reply.ok();

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_vm_process::ProcessGuest;
+use sandplane_vm_process::ProcessVm;
 
 use super::devices::Devices;
 use crate::QemuSettings;
@@ -17,7 +17,7 @@ const BOOT_TIMEOUT_MEMORY_BYTES: u64 = 2 << 30;
 
 pub(super) struct Launcher {
     pub(super) settings: QemuSettings,
-    pub(super) guest: Arc<ProcessGuest>,
+    pub(super) vm: Arc<ProcessVm>,
     pub(super) devices: Devices,
 }
 
@@ -25,7 +25,7 @@ impl Launcher {
     pub(super) fn spawn_machine(&self, start_mode: StartMode<'_>) -> io::Result<Machine> {
         Machine::spawn(&MachineConfig {
             settings: &self.settings,
-            memory_bytes: self.guest.geometry().size.memory_bytes,
+            memory_bytes: self.vm.pages.geometry().size.memory_bytes,
             devices: self.devices.get_files(),
             disk_write_mode: self.devices.get_disk_write_mode(),
             start_mode,
@@ -34,13 +34,13 @@ impl Launcher {
 
     /// The kernel zeroes all memory while it boots.
     pub(super) fn get_boot_timeout(&self) -> Duration {
-        let factor = self.guest.geometry().size.memory_bytes.div_ceil(BOOT_TIMEOUT_MEMORY_BYTES);
+        let factor = self.vm.pages.geometry().size.memory_bytes.div_ceil(BOOT_TIMEOUT_MEMORY_BYTES);
         self.settings.boot_timeout * factor as u32
     }
 
     /// Returns a stopped machine that will boot from the guest's disk.
     pub(super) async fn prepare_boot(&self, layout: &BootLayout) -> io::Result<Machine> {
-        let files = layout.read_files(&self.guest).await?;
+        let files = layout.read_files(&self.vm.pages).await?;
         let mut machine = self.spawn_machine(StartMode::Boot(&files))?;
         machine.initialize().await?;
         machine.hide_boot_files(layout).await?;

@@ -22,7 +22,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_vm::VmError;
-use sandplane_vm_process::{Monitor, MonitoredGuest, MonitoredVm, run_monitored_vm_process};
+use sandplane_vm_process::{
+    BackendContext, LoadedGuest, MemoryBacking, VmBackend, run_backend_process,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -54,7 +56,7 @@ struct Load {
 
 struct Supervisor {
     config: SupervisorConfig,
-    vm: Arc<MonitoredVm>,
+    context: BackendContext,
     /// Prepared for the first load, with the host's CPU settings.
     spare: Mutex<Option<(Devices, Machine)>>,
     load: Mutex<Option<Load>>,
@@ -70,31 +72,36 @@ pub fn run_supervisor_process() -> io::Result<()> {
     let arguments = arguments.last_chunk().cloned().unwrap_or_default();
     flush::run_flush_if_requested(&arguments)?;
     watchdog::run_watchdog_if_requested(&arguments)?;
-    run_monitored_vm_process(|vm| {
+    run_backend_process(MemoryBacking::File, |context| {
         let config = serde_json::from_slice(arguments[0].as_encoded_bytes())?;
-        Ok(Some(Arc::new(Supervisor::start(config, Arc::new(vm))?)))
+        Ok(Box::new(Supervisor::start(config, context)?))
     })
 }
 
 impl Supervisor {
     /// Starts QEMU at once, so that its startup overlaps the download of the snapshot.
-    fn start(config: SupervisorConfig, vm: Arc<MonitoredVm>) -> io::Result<Self> {
-        let devices = Devices::create(config.restore_mode, vm.clone())?;
+    fn start(config: SupervisorConfig, context: BackendContext) -> io::Result<Self> {
+        let devices = Devices::create(config.restore_mode, &context)?;
         let launcher =
-            Launcher { settings: config.settings.clone(), guest: vm.guest.clone(), devices };
+            Launcher { settings: config.settings.clone(), vm: context.vm.clone(), devices };
         let machine = launcher.spawn_machine(StartMode::Incoming)?;
         let spare = Mutex::new(Some((launcher.devices, machine)));
-        Ok(Self { config, vm, spare, load: Mutex::default(), reboot_count: watch::Sender::new(0) })
+        Ok(Self {
+            config,
+            context,
+            spare,
+            load: Mutex::default(),
+            reboot_count: watch::Sender::new(0),
+        })
     }
 
     async fn load_state(&self, state: DeviceState, settings: QemuSettings) -> io::Result<()> {
         let (devices, spare_machine) = match self.spare.lock().take() {
             Some((devices, machine)) => (devices, Some(machine)),
-            None => (Devices::create(self.config.restore_mode, self.vm.clone())?, None),
+            None => (Devices::create(self.config.restore_mode, &self.context)?, None),
         };
         let spare_machine = spare_machine.filter(|_| settings == self.config.settings);
-        let launcher =
-            Launcher { settings, guest: self.vm.guest.clone(), devices: devices.clone() };
+        let launcher = Launcher { settings, vm: self.context.vm.clone(), devices: devices.clone() };
         let token = CancellationToken::new();
         *self.load.lock() = Some(Load { devices, cancellation: token.clone(), controller: None });
 
@@ -112,7 +119,7 @@ impl Supervisor {
 }
 
 #[async_trait]
-impl Monitor for Supervisor {
+impl VmBackend for Supervisor {
     async fn load_guest(&self, device_state: Bytes) -> Result<(), VmError> {
         let state = DeviceState::decode(device_state)?;
         let settings = self.config.settings.select_cpus(&state.platform)?;
@@ -126,12 +133,12 @@ impl Monitor for Supervisor {
         }
     }
 
-    fn get_guest(&self) -> Option<Arc<dyn MonitoredGuest>> {
+    fn get_guest(&self) -> Option<Arc<dyn LoadedGuest>> {
         Some(self.load.lock().as_ref()?.controller.clone()?)
     }
 
-    async fn wait_for_reboot(&self, known_count: u64) -> u64 {
+    async fn wait_for_reboot(&self, known_count: u64) -> Option<u64> {
         self.reboot_count.subscribe().wait_for(|&count| count > known_count).await.ok();
-        *self.reboot_count.borrow()
+        Some(*self.reboot_count.borrow())
     }
 }

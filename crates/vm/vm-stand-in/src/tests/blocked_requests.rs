@@ -53,7 +53,8 @@ fn start_blocked_request<'a>(
 }
 
 fn list_faults(guest: &Guest<TestMachine>) -> Vec<u32> {
-    let find_next = |previous: Option<PageFault>| guest.wait_for_fault(previous).now_or_never();
+    let find_next =
+        |previous: Option<PageFault>| guest.pages().wait_for_fault(previous).now_or_never();
     let faults = std::iter::successors(find_next(None), |&fault| find_next(Some(fault)));
     faults.map(|fault| fault.page).collect()
 }

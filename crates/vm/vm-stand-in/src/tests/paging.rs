@@ -23,7 +23,7 @@ fn install_page(guest: &Guest<TestMachine>, page: u32) -> Result<RoaringBitmap, 
 
 async fn read_page(guest: &Guest<TestMachine>, page: u64) -> [u8; PAGE_BYTES] {
     let mut data = [0; PAGE_BYTES];
-    guest.read_device(Device::Memory, page * PAGE_BYTES as u64, &mut data).await.unwrap();
+    guest.pages().read_device(Device::Memory, page * PAGE_BYTES as u64, &mut data).await.unwrap();
     data
 }
 
@@ -38,7 +38,11 @@ fn concurrent_faults_are_reported_oldest_first() {
     let guest = create_lazy_guest();
     let create_fault = |page| PageFault { device: Device::Memory, page };
     let poll_fault = |previous: Option<u32>| {
-        guest.wait_for_fault(previous.map(create_fault)).now_or_never().map(|fault| fault.page)
+        guest
+            .pages()
+            .wait_for_fault(previous.map(create_fault))
+            .now_or_never()
+            .map(|fault| fault.page)
     };
     let mut reads = [1, 0, 1].map(|page| Box::pin(read_page(&guest, page)));
     assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
@@ -47,7 +51,12 @@ fn concurrent_faults_are_reported_oldest_first() {
     let [cancelled_read, _, _] = &mut reads;
     *cancelled_read = Box::pin(read_page(&guest, 2));
     assert_eq!(poll_fault(None), Some(1));
-    guest.write_device(Device::Memory, 16, &[9; PAGE_BYTES]).now_or_never().unwrap().unwrap();
+    guest
+        .pages()
+        .write_device(Device::Memory, 16, &[9; PAGE_BYTES])
+        .now_or_never()
+        .unwrap()
+        .unwrap();
     assert_eq!(poll_fault(None), Some(0));
     assert_eq!((&mut reads[2]).now_or_never(), Some([9; PAGE_BYTES]));
     drop(reads);
@@ -63,17 +72,25 @@ fn fault_is_reported_although_the_previous_one_was_raised_again_behind_it() {
         read
     };
     let cancelled_read = start_read(0);
-    let previous = guest.wait_for_fault(None).now_or_never();
+    let previous = guest.pages().wait_for_fault(None).now_or_never();
     drop(cancelled_read);
     let _reads = [1, 0].map(start_read);
-    assert_eq!(guest.wait_for_fault(previous).now_or_never().map(|fault| fault.page), Some(1));
+    assert_eq!(
+        guest.pages().wait_for_fault(previous).now_or_never().map(|fault| fault.page),
+        Some(1)
+    );
 }
 
 #[test]
 fn undo_of_a_failed_write_precedes_an_install() {
     let guest = create_lazy_guest();
     guest.platform().writable_bytes.store(3, SeqCst);
-    guest.write_device(Device::Memory, 0, &[9; PAGE_BYTES]).now_or_never().unwrap().unwrap_err();
+    guest
+        .pages()
+        .write_device(Device::Memory, 0, &[9; PAGE_BYTES])
+        .now_or_never()
+        .unwrap()
+        .unwrap_err();
     guest.platform().writable_bytes.store(u64::MAX, SeqCst);
     assert_eq!(install_page(&guest, 0), Ok([0].into()));
     assert_eq!(read_page(&guest, 0).now_or_never(), Some([7; PAGE_BYTES]));
@@ -82,7 +99,8 @@ fn undo_of_a_failed_write_precedes_an_install() {
 #[test]
 fn device_access_outside_the_device_is_refused() {
     let guest = create_lazy_guest();
-    let result = guest.write_device(Device::Disk, DEVICE_BYTES, &[1]).now_or_never().unwrap();
+    let result =
+        guest.pages().write_device(Device::Disk, DEVICE_BYTES, &[1]).now_or_never().unwrap();
     assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
 }
 
@@ -103,7 +121,7 @@ fn read_of_a_missing_page_returns_the_installed_bytes() {
 #[test]
 fn partial_write_keeps_the_rest_of_a_missing_page() {
     assert_bug_is_caught("r15_partial_write_skips_load", |guest| {
-        run_around_install(guest, guest.write_device(Device::Memory, 0, &[9; 8])).unwrap();
+        run_around_install(guest, guest.pages().write_device(Device::Memory, 0, &[9; 8])).unwrap();
         read_page(guest, 0).now_or_never().unwrap() == [[9; 8], [7; 8]].as_flattened()
     });
 }
@@ -111,7 +129,8 @@ fn partial_write_keeps_the_rest_of_a_missing_page() {
 #[test]
 fn late_install_keeps_a_write() {
     assert_bug_is_caught("r15_late_install_overwrites_write", |guest| {
-        run_around_install(guest, guest.write_device(Device::Memory, 0, &[9; PAGE_BYTES])).unwrap();
+        run_around_install(guest, guest.pages().write_device(Device::Memory, 0, &[9; PAGE_BYTES]))
+            .unwrap();
         read_page(guest, 0).now_or_never() == Some([9; PAGE_BYTES])
     });
 }

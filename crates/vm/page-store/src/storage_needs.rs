@@ -7,11 +7,9 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm::{Device, RoaringBitmap, StorageNeeds};
 use tokio::sync::Notify;
 
-use crate::{Guest, Platform, Storage};
-
-/// The needs of one guest.
+/// The needs of one VM.
 #[derive(Default)]
-pub(crate) struct NeedTracker {
+pub struct NeedTracker {
     state: Mutex<State>,
     /// Notified at each change of `state`.
     changed: Notify,
@@ -27,7 +25,8 @@ struct State {
     refused_repair_count: u64,
 }
 
-pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+/// Returns whether `error` is that of a write to a full disk.
+pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -47,7 +46,7 @@ impl NeedTracker {
         }
     }
 
-    /// Requests space if `error`, that of a write, shows a lack of it.
+    /// Requests space if `error`, that of a write, shows a lack of state.
     pub(crate) fn record_write_error(&self, error: &io::Error) {
         if is_out_of_space(error) {
             self.update_state(|state| state.needs.space_request_count += 1);
@@ -55,10 +54,10 @@ impl NeedTracker {
     }
 
     /// Waits until the agent has handled the space requests made so far.
-    pub(crate) async fn wait_for_space(&self) {
+    pub async fn wait_for_space(&self) {
         let request_count = self.state.lock().needs.space_request_count;
         let is_handled =
-            |it: &State| !it.has_agent || it.needs.handled_request_count >= request_count;
+            |state: &State| !state.has_agent || state.needs.handled_request_count >= request_count;
         self.wait_for_state(|state| is_handled(state).then_some(())).await;
     }
 
@@ -84,24 +83,22 @@ impl NeedTracker {
         self.repaired.notify_waiters();
     }
 
-    pub(crate) fn get_refused_repair_count(&self) -> u64 {
+    /// Returns the number of repairs that the storage has refused.
+    pub fn get_refused_repair_count(&self) -> u64 {
         self.state.lock().refused_repair_count
     }
 
     /// Waits for the next repair or its refusal, if any page is lost.
-    pub(crate) async fn wait_for_repair(&self) {
+    pub async fn wait_for_repair(&self) {
         let repaired = self.repaired.notified();
         if !self.state.lock().needs.lost_pages.iter().all(RoaringBitmap::is_empty) {
             repaired.await;
         }
     }
-}
 
-impl<P: Platform> Guest<P> {
-    /// Implements [`Vm::wait_for_storage_needs`](sandplane_vm::Vm::wait_for_storage_needs).
-    pub async fn wait_for_storage_needs(&self, known: &StorageNeeds) -> StorageNeeds {
-        self.state.lock().pages.storage.enable_repairs();
-        self.needs.update_state(|state| {
+    /// Returns the needs once they differ from `known`, whose space requests the agent has handled.
+    pub(crate) async fn wait_for_new_needs(&self, known: &StorageNeeds) -> StorageNeeds {
+        self.update_state(|state| {
             state.has_agent = true;
             let count = &mut state.needs.handled_request_count;
             *count = known.space_request_count.max(*count);
@@ -110,6 +107,6 @@ impl<P: Platform> Guest<P> {
             needs.space_request_count != known.space_request_count
                 || needs.lost_pages != known.lost_pages
         };
-        self.needs.wait_for_state(|it| is_new(&it.needs).then(|| it.needs.clone())).await
+        self.wait_for_state(|state| is_new(&state.needs).then(|| state.needs.clone())).await
     }
 }

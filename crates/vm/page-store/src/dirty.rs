@@ -41,7 +41,7 @@ impl DirtyTracker {
 
     /// Returns the number of pages written since `parent`, if they are known.
     pub(crate) fn count_written(&self, parent: Option<SnapshotId>) -> Option<u64> {
-        let baseline = self.baselines.iter().find(|it| it.id == parent)?;
+        let baseline = self.baselines.iter().find(|baseline| baseline.id == parent)?;
         Some(count_union(&baseline.written, &self.recently_written))
     }
 
@@ -52,7 +52,9 @@ impl DirtyTracker {
         parent: Option<SnapshotId>,
     ) -> Option<PageSets> {
         let recently_written = std::mem::take(&mut self.recently_written);
-        self.baselines.retain(|it| it.is_restored_base || it.id == parent || it.id == Some(id));
+        self.baselines.retain(|baseline| {
+            baseline.is_restored_base || baseline.id == parent || baseline.id == Some(id)
+        });
         for baseline in &mut self.baselines {
             if is_bug_planted("r8_capture_cleans_pages") {
                 baseline.written = PageSets::default();
@@ -61,9 +63,13 @@ impl DirtyTracker {
                 *written |= recent;
             }
         }
-        let written = self.baselines.iter().find(|it| it.id == parent).map(|it| it.written.clone());
+        let written = self
+            .baselines
+            .iter()
+            .find(|baseline| baseline.id == parent)
+            .map(|baseline| baseline.written.clone());
         // A repeated `id` keeps its older baseline, which covers both of its captures.
-        if self.baselines.iter().all(|it| it.id != Some(id)) {
+        if self.baselines.iter().all(|baseline| baseline.id != Some(id)) {
             let written = PageSets::default();
             self.baselines.push(Baseline { id: Some(id), is_restored_base: false, written });
         }

@@ -1,4 +1,4 @@
-//! Delivers HTTP requests to the guest.
+//! Serves a connection that carries one guest request.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,18 +10,17 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use sandplane_runtime::{Body, Response};
+use sandplane_runtime::{Body, Request, Response};
 use tokio::net::UnixStream;
 
-use super::VmServer;
 use crate::wire::FROZEN_HEADER;
 
-pub(super) async fn serve_connection(server: Arc<VmServer>, stream: UnixStream) {
-    // Until a monitor has loaded its guest the VM cannot run, so the stand-in refuses every request.
-    if let Ok(Some(guest)) = server.get_monitored_guest() {
-        return guest.serve_connection(stream).await;
-    }
-    let service = service_fn(|request| serve_request(&server, request));
+/// Answers with the response of `serve`, or with [`FROZEN_HEADER`] if there is none.
+pub(super) async fn serve_connection<F: Future<Output = Option<Response>>>(
+    stream: UnixStream,
+    serve: impl Fn(Request) -> F,
+) {
+    let service = service_fn(|request| serve_request(request, &serve));
     // An error means that the agent closed the connection, which cancels the request.
     hyper::server::conn::http1::Builder::new()
         .serve_connection(TokioIo::new(stream), service)
@@ -29,9 +28,9 @@ pub(super) async fn serve_connection(server: Arc<VmServer>, stream: UnixStream) 
         .ok();
 }
 
-async fn serve_request(
-    server: &VmServer,
+async fn serve_request<F: Future<Output = Option<Response>>>(
     request: http::Request<Incoming>,
+    serve: impl Fn(Request) -> F,
 ) -> Result<Response, Infallible> {
     let (head, body) = request.into_parts();
     let chunks = Arc::new(Mutex::new(body.into_data_stream().fuse()));
@@ -40,12 +39,11 @@ async fn serve_request(
         stream::poll_fn(move |context| chunks.lock().poll_next_unpin(context))
     };
     let request = http::Request::from_parts(head, Body::from_stream(read_chunks()));
-    let result = server.guest.serve_request(request).await;
-    server.activity.notify_one();
+    let response = serve(request).await;
     // Dropping an unread body would close the socket, and the agent could get a write error
     // instead of the refusal. The agent closes the connection once it has the response.
     tokio::spawn(read_chunks().try_for_each(|_| future::ok(())));
-    Ok(result.unwrap_or_else(|_frozen| {
+    Ok(response.unwrap_or_else(|| {
         let mut response = Response::default();
         *response.status_mut() = StatusCode::CONFLICT;
         response.headers_mut().insert(FROZEN_HEADER, HeaderValue::from(1));

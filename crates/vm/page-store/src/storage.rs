@@ -1,0 +1,60 @@
+//! What holds the bytes of a page store.
+
+use std::io;
+
+use sandplane_vm::Device;
+
+/// A sparse byte array of a device's size, which starts as zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Area {
+    /// The device's current contents.
+    Live(Device),
+    /// Old contents of captured pages that the guest has overwritten, at their own offsets.
+    Preserved(Device),
+}
+
+impl Area {
+    /// Every area, in the order of [`Area::index`].
+    pub const ALL: [Self; 4] = [
+        Self::Live(Device::Memory),
+        Self::Live(Device::Disk),
+        Self::Preserved(Device::Memory),
+        Self::Preserved(Device::Disk),
+    ];
+
+    /// Returns the device whose pages this area holds.
+    pub fn device(self) -> Device {
+        let (Self::Live(device) | Self::Preserved(device)) = self;
+        device
+    }
+
+    /// Returns the index of this area in [`Area::ALL`].
+    pub fn index(self) -> usize {
+        match self {
+            Self::Live(device) => device as usize,
+            Self::Preserved(device) => Device::ALL.len() + device as usize,
+        }
+    }
+}
+
+/// The kind of error of a [`Storage`] that has lost a live page, and accepts its repair.
+pub const LOST_PAGE: io::ErrorKind = io::ErrorKind::InvalidData;
+
+/// Holds a VM's pages. The store only passes ranges that lie inside the device.
+pub trait Storage: Send {
+    /// Fills `buffer` with the bytes that were last written at `offset`, and never with others.
+    fn read_at(&self, area: Area, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes a non-empty prefix of `data` at `offset` and returns its length. An error means that
+    /// this call wrote nothing.
+    fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize>;
+    /// Sets `area` to zeros and frees its space.
+    fn clear(&mut self, area: Area) -> io::Result<()>;
+    /// Called before a change of live pages that a capture may hold. An install is no such change.
+    fn record_change(&mut self) {}
+    /// Makes a later access to a lost page fail with [`LOST_PAGE`], instead of ending the VM.
+    fn enable_repairs(&mut self) {}
+    /// Stores `page` at `offset` if that is what was last written there, and returns whether it is.
+    fn repair_page(&mut self, _device: Device, _offset: u64, _page: &[u8]) -> io::Result<bool> {
+        Ok(false)
+    }
+}
