@@ -6,8 +6,8 @@ has stored it, unrecorded. Crash host-1. Accept the rollback, which reads "saved
 saved. Restart all three replicas with their disks intact, and accept the second rollback.
 Expected: the session reads "saved", from the snapshot that GET names.
 With --control the replicas restart one at a time. With --restore a backup is taken and restored instead.
-With --no-hint a backup from before the first rollback is restored, and the store completes no PUT between the two.
-If neither that rollback nor a read is answered meanwhile, the hosts' PUTs succeed again, but no replica's.
+With --no-puts a backup from before the first rollback is restored, and no PUT of a replica succeeds between the two,
+unless that makes the rollback wait.
 With --disconnect such a backup is restored, and the first rollback's caller disconnects while host-2 is paused.
 """
 
@@ -18,6 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, run_case, send_signal, wait_until
+from harness.leads_support import accept_rollback_without_puts
 from harness.network import Proxy
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 
@@ -42,23 +43,9 @@ def abandon_rollback(cluster, host):
     time.sleep(1)
 
 
-def refuse_put(chunk):
-    if chunk.startswith(b"PUT"):
-        raise ConnectionResetError
-
-
-def accept_rollback_without_puts(cluster, replica_store_proxy):
-    replica_store_proxy.request_observer = refuse_put
-    cluster.set_store_profile(put_latency="60s")
-    if cluster.accept_rollback("s1").status == 200 or cluster.read_disk("s1", 1, timeout=5).status == 200:
-        return
-    cluster.set_store_profile()
-    cluster.resume_session("s1")
-
-
 def check_second_rollback():
     cluster = Cluster(2, SHORT_LEASE_FLAGS, proxy_nodes=True)
-    if "--no-hint" in sys.argv:
+    if "--no-puts" in sys.argv:
         replica_store_proxy = Proxy(cluster.store.port)
         for node in cluster.coordinators:
             node.set_flag("--s3-endpoint", replica_store_proxy.url)
@@ -78,9 +65,9 @@ def check_second_rollback():
     assert wait_until(lambda: set(cluster.list_objects(".manifest")) - manifests, 5), "no background checkpoint"
     first_host.crash_host()
     assert cluster.wait_for_state("s1", ["idle"], 30), "s1 is not idle after host_lost_timeout"
-    if "--no-hint" in sys.argv:
+    if "--no-puts" in sys.argv:
         backup_path = write_backup(cluster)
-        accept_rollback_without_puts(cluster, replica_store_proxy)
+        accept_rollback_without_puts(cluster, "s1", replica_store_proxy)
     elif "--disconnect" in sys.argv:
         backup_path = write_backup(cluster)
         abandon_rollback(cluster, second_host)
@@ -96,12 +83,11 @@ def check_second_rollback():
     elif "--restore" in sys.argv:
         HostSupervisor(cluster, excluded={first_host.name})
         restore_backup(cluster, write_backup(cluster), [first_host.name])
-    elif "--no-hint" in sys.argv or "--disconnect" in sys.argv:
+    elif "--no-puts" in sys.argv or "--disconnect" in sys.argv:
         HostSupervisor(cluster, excluded={first_host.name})
         for node in cluster.coordinators:
             node.stop_process()
-        cluster.set_store_profile()
-        if "--no-hint" in sys.argv:
+        if "--no-puts" in sys.argv:
             replica_store_proxy.request_observer = None
         restore_backup(cluster, backup_path, [first_host.name])
     else:

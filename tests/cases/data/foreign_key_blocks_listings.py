@@ -3,6 +3,7 @@
 
 Steps: checkpoint two sessions, and store one object as `SESSION_PREFIX//note.txt` for each. Write to `evicted` and
 evict it; delete `removed`. Remove the two objects, store one as `NN/CLUSTER/sessions//note.txt`, and restore a backup.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the eviction ends, the deleted session's objects are removed, and the restore ends, each within 35 s.
 --control uses the same keys without the empty segment.
 """
@@ -13,7 +14,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, check_that, run_case, wait_until
 from harness.clients_support import S3Cluster
-from harness.recovery_support import HostSupervisor, start_restore, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, write_backup
 
 NAME = "note.txt" if "--control" in sys.argv else "/note.txt"
 
@@ -50,7 +51,9 @@ def check_foreign_keys():
     assert cluster.wait_for_state("evicted", ["idle"], 30), "the eviction does not end without the foreign object"
 
     put_foreign_object(cluster, prefixes["evicted"].removesuffix("evicted/"))
-    start_restore(cluster, write_backup(cluster))
+    backup_path = write_backup(cluster)
+    delete_archive(cluster)
+    start_restore(cluster, backup_path)
     is_ready = cluster.coordinators[0].wait_until_ready(45)
     results.append(check_that(is_ready, "the restore ends", cluster.call_api("GET", "sessions/evicted")))
     for node in (cluster.hosts["host-1"], *cluster.coordinators):

@@ -31,8 +31,7 @@ def check_rollback():
     check_equal(response.status, 200, "the status of the rollback")
     check_equal(cluster.read_disk("s1", 5).body, b"saved", "the disk after the rollback")
     session = cluster.get_session("s1")
-    hint_count = len(cluster.list_objects("hints%2Frecords"))
-    return f"status {response.status}; {session['state']} on {session['host']}; {hint_count} record hint in the store"
+    return f"status {response.status}; {session['state']} on {session['host']}"
 
 
 run_case(check_rollback)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After a restore from a backup, the eviction of a VM with an unsaved page on a bad sector must give up too.
 
-Steps: checkpoint a session, write 1 MiB, and make its last page a bad sector. Restore a backup, which adopts the VM and
-evicts it. Drain the host. Needs root.
+Steps: checkpoint a session, write 1 MiB, and make its last page a bad sector. Restart the agent and restore a
+backup, which evicts the VM. Drain the host. Needs root.
 Expected: the session is idle or dead within 60 s (uploads.md: after three such captures an eviction gives up).
 With --control no backup is restored.
 """
@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.data_support import IS_CONTROL, PAGE_BYTES, describe_session
 from harness.power_support import move_to_faulty_disk, run_command
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, restore_backup, stop_witnesses, write_backup
 
 UNSAVED_OFFSET = 32 * MIB
 
@@ -35,7 +35,9 @@ def check_eviction():
     disk.reclaim_page_cache()
     if not IS_CONTROL:
         HostSupervisor(cluster)
-        restore_backup(cluster, write_backup(cluster))
+        backup_path = write_backup(cluster)
+        stop_witnesses(cluster)
+        restore_backup(cluster, backup_path)
     cluster.set_draining(host.name, True)
     is_settled = cluster.wait_for_state("s1", ["idle", "dead"], 60)
     figure = describe_session(cluster, "s1")

@@ -62,6 +62,19 @@ class TlsStoreCluster(Cluster):
         self.store_arguments += ["--s3-ca-file", certificate_path]
 
 
+def list_s3_keys(port: int, secret_key: str, prefix: str) -> list[str]:
+    keys, query = [], {"list-type": 2, "prefix": prefix}
+    for _ in range(100):
+        response = send_s3_request(port, secret_key, "GET", "", query)
+        assert response.status == 200, f"listing of prefix={prefix!r}: {response}"
+        keys += re.findall("<Key>(.*?)</Key>", response.body.decode())
+        token = re.search("<NextContinuationToken>([^<]+)<", response.body.decode())
+        if not token:
+            break
+        query["continuation-token"] = token[1]
+    return keys
+
+
 class S3Cluster(Cluster):
     """A cluster with S3 access for the case itself."""
 
@@ -69,16 +82,7 @@ class S3Cluster(Cluster):
         return send_s3_request(self.store.port, self.tokens["s3"], method, key, query, body)
 
     def list_keys(self, prefix=""):
-        keys, query = [], {"list-type": 2, "prefix": prefix}
-        for _ in range(100):
-            response = self.call_s3("GET", query=query)
-            assert response.status == 200, f"listing of prefix={prefix!r}: {response}"
-            keys += re.findall("<Key>(.*?)</Key>", response.body.decode())
-            token = re.search("<NextContinuationToken>([^<]+)<", response.body.decode())
-            if not token:
-                break
-            query["continuation-token"] = token[1]
-        return keys
+        return list_s3_keys(self.store.port, self.tokens["s3"], prefix)
 
 
 class ExternalStoreCluster(S3Cluster):

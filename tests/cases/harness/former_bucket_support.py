@@ -6,12 +6,12 @@ import time
 from .cluster import MIB, SHORT_LEASE_FLAGS, Cluster
 from .move_support import get_recovery_error, open_timeline, run_store_command, start_store_copy, stop_nodes
 from .network import Proxy
-from .recovery_support import HostSupervisor, start_restore, write_backup
+from .recovery_support import HostSupervisor, finish_recovery, start_restore, write_backup
 from .runner import check_that, wait_until
 
 
-def read_after_recovery(cluster, timeout):
-    if not cluster.coordinators[0].wait_until_ready(timeout):
+def read_after_recovery(cluster, timeout, lost_hosts=()):
+    if not finish_recovery(cluster, timeout, lost_hosts):
         return None
     time.sleep(3)
     if wait_until(lambda: cluster.accept_rollback("work").status == 200, 10, 1):
@@ -72,7 +72,7 @@ def check_former_bucket_restore(trigger):
         supervisor.excluded.add("host-1")
         stop_nodes([first_host])
     start_restore(cluster, backup_path)
-    first_data = read_after_recovery(cluster, 30)
+    first_data = read_after_recovery(cluster, 30, supervisor.excluded)
     print({name: cluster.get_host(name).get("state") for name in cluster.hosts})
     check_that(first_data in (None, b"new"), "the former bucket gives no stale read", first_data)
 

@@ -13,8 +13,10 @@ import time
 from concurrent.futures import Future
 from pathlib import Path
 
+from .cluster import Cluster
+from .network import Proxy
 from .processes import list_descendants
-from .recovery_support import restore_backup
+from .recovery_support import delete_archive, restore_backup
 from .runner import start_task, wait_until
 
 IS_CONTROL = "--control" in sys.argv[1:]
@@ -46,6 +48,19 @@ def resume_with_rollback(cluster, session_id, **fields):
     return cluster.resume_session(session_id, allow_rollback=True, epoch=epoch, **fields)
 
 
+def accept_rollback_without_puts(cluster: Cluster, session_id: str, store_proxy: Proxy) -> None:
+    """Accept a rollback while store_proxy refuses the replicas' PUTs. The fault ends only if the VM waits for that."""
+
+    def refuse_put(chunk: bytes) -> None:
+        if chunk.startswith(b"PUT"):
+            raise ConnectionResetError
+
+    store_proxy.request_observer = refuse_put
+    if cluster.accept_rollback(session_id).status != 200 and cluster.read_disk(session_id, 1, timeout=5).status != 200:
+        store_proxy.request_observer = None
+        assert wait_until(lambda: cluster.read_disk(session_id, 1).status == 200, 60), "the rollback has not ended"
+
+
 def stop_agent(cluster, supervisor, name):
     """Kill the agent of host `name`, and keep it stopped. Its VMs remain."""
     supervisor.excluded.add(name)
@@ -75,11 +90,12 @@ def has_replica_logged(cluster, text):
 
 
 def create_id_twice(cluster, supervisor, backup_path, earlier_data):
-    """Create s1 on host-1, restore backup_path without that host, create s1 on host-2. Return the first VM's pids."""
+    """Create s1 on host-1, import backup_path without that host, create s1 on host-2. Return the first VM's pids."""
     with cluster.exclude_host("host-2"):
         cluster.create_session("s1", earlier_data)
     pids = set(cluster.hosts["host-1"].list_vms())
     stop_agent(cluster, supervisor, "host-1")
+    delete_archive(cluster)
     restore_backup(cluster, backup_path, excluded_hosts=["host-1"])
     cluster.create_session("s1", b"later")
     start_agent(cluster, supervisor, "host-1")

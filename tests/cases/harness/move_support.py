@@ -3,11 +3,15 @@
 import shutil
 import signal
 import time
+from collections.abc import Iterable
 
 from .cluster import MIB, SHORT_LEASE_FLAGS, Cluster, Node
 from .network import send_request
-from .recovery_support import write_backup
+from .recovery_support import allow_import, write_backup
 from .runner import wait_until
+
+# Release 9804ebf has no timeline, so its bucket is abandoned with any id.
+NO_TIMELINE = "0-0000000000000000"
 
 
 def copy_store(cluster):
@@ -91,12 +95,16 @@ def move_bucket(cluster, overlooked_names=(), is_sealed=True):
     return store
 
 
-def delete_move_records(cluster):
-    """Delete the move records of the former store, so that only the hosts know of the move."""
-    paths = (cluster.store.data_directory / "buckets-v1").rglob("*")
-    for path in [it for it in paths if it.is_file() and "moves" in str(it.relative_to(cluster.store.data_directory))]:
-        print(f"deleting {path.name}")
-        path.unlink()
+def abandon_bucket(cluster: Cluster, timeline: str, replicas: Iterable[Node]) -> None:
+    """Let the next restore continue in an empty bucket. Only `replicas` get --abandon-timeline."""
+    allow_import(cluster)
+    for node in replicas:
+        node.arguments.append(f"--abandon-timeline={timeline}")
+
+
+def remove_recovery_flags(node: Node) -> None:
+    prefixes = ("--abandon-timeline=", "--restore-without-archive")
+    node.arguments = [it for it in node.arguments if not str(it).startswith(prefixes)]
 
 
 def prepare_former_bucket_restore(is_sealed=True):

@@ -1,24 +1,25 @@
 #!/usr/bin/env python3
-"""The record of a move that the cluster has given up must not block a restore with the right bucket.
+"""The seal of a move that the cluster has given up must not block a restore with the right bucket.
 
-Steps: take a backup, and move to a copy of the bucket. Return to the first bucket with --accept-empty-store, remove
+Steps: take a backup, and move to a copy of the bucket. Return to the first bucket with --abandon-timeline, remove
 that flag, and save "new". Lose the replicas, and restore the backup with the first bucket, which every node uses.
 Expected: the recovery ends, and the rollback has "new".
---control returns by copying the objects back. --address-change only reaches the first bucket through a proxy.
---remedy deletes the move record while the recovery waits.
 """
 
-import shutil
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
-from harness.data_support import IS_CONTROL
+from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import delete_move_records, get_recovery_error, move_bucket, restart_replica, stop_nodes
-from harness.network import Proxy
+from harness.move_support import (
+    get_recovery_error,
+    get_timeline,
+    move_bucket,
+    restart_replica,
+    stop_nodes,
+)
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 
 
@@ -35,31 +36,17 @@ def check_restore():
     cluster = Cluster(1, SHORT_LEASE_FLAGS)
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    if "--address-change" in sys.argv:
-        stop_nodes(cluster.nodes[1:])
-        start_nodes(cluster, Proxy(cluster.store.port).url)
-    else:
-        store = move_bucket(cluster)
-        stop_nodes([*cluster.nodes[1:], store])
-        if IS_CONTROL:
-            stop_nodes([cluster.store])
-            shutil.copytree(store.data_directory, cluster.store.data_directory, dirs_exist_ok=True)
-            cluster.store.start_process()
-            start_nodes(cluster, cluster.store.url)
-        else:
-            start_nodes(cluster, cluster.store.url, "--accept-empty-store")
-            restart_replica(cluster.coordinators[0])
+    store = move_bucket(cluster)
+    timeline = get_timeline(cluster)
+    stop_nodes([*cluster.nodes[1:], store])
+    start_nodes(cluster, cluster.store.url, "--abandon-timeline", timeline)
+    restart_replica(cluster.coordinators[0])
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(2)
 
     HostSupervisor(cluster)
     start_restore(cluster, backup_path)
-    if "--remedy" in sys.argv:
-        assert wait_until(lambda: get_recovery_error(cluster), 45), "no recovery step has failed"
-        delete_move_records(cluster)
-        stop_nodes([cluster.store])
-        cluster.store.start_process()
     data = read_after_recovery(cluster, 45)
     check_that(data == b"new", "the restore with the right bucket", f"{data} {get_recovery_error(cluster)}")
 

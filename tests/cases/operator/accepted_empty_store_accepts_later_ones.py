@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One start with --accept-empty-store must accept one store, and not a volume that is unmounted later.
+"""One start with --abandon-timeline must accept one store, and not a volume that is unmounted later.
 
-Steps: lose the store's contents, and "start one coordinator once with --accept-empty-store". The cluster binds the
+Steps: lose the store's contents, and start one coordinator with --abandon-timeline. The cluster binds the
 empty store, and works. Save a session, resume it and write to it. Later the store restarts without its volume, and the
 session is evicted meanwhile. Mount the volume again, and resume the session on the other host.
 Expected: "an unmounted volume only delays work", so the session has both writes.
@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
-from harness.move_support import restart_replica, restart_store
+from harness.move_support import get_timeline, restart_replica, restart_store
 
 
 def check_unmounted_volume():
@@ -24,9 +24,9 @@ def check_unmounted_volume():
         return {key: value for key, value in cluster.call_api("GET", "cluster").json.items() if "store" in key}
 
     cluster.create_idle_session("lost", b"data")
-    first_id = get_store_id()
+    first_id, timeline = get_store_id(), get_timeline(cluster)
     restart_store(cluster, "new-volume")
-    restart_replica(cluster.coordinators[0], "--accept-empty-store")
+    restart_replica(cluster.coordinators[0], "--abandon-timeline", timeline)
     assert wait_until(lambda: get_store_id() != first_id, 40), "the empty store was not accepted"
     if "--control" in sys.argv:
         restart_replica(cluster.coordinators[0])

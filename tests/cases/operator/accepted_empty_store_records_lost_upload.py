@@ -2,8 +2,8 @@
 """A snapshot that the store has lost before its report must not be recorded, while its VM has all the data.
 
 Steps: write to a new session, and evict it. Block the host's links to the coordinators from the upload's first PUT on.
-When the snapshot is stored, replace the store's volume with an empty one, and restart a replica with
---accept-empty-store. Unblock the links, wait for the eviction, and resume the session on the other host.
+When the snapshot is stored, replace the store's volume with an empty one, and run `fleet store open
+--abandon-timeline`. Unblock the links, wait for the eviction, and resume the session on the other host.
 Expected: the session has the write (P1: an empty host can restore a snapshot that is reported as saved).
 Options: --control keeps the volume. --parent checkpoints the session before that write.
 """
@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_that, run_case, wait_until
 from harness.data_support import IS_CONTROL, describe_session
-from harness.move_support import get_store_id, restart_replica, restart_store
+from harness.move_support import get_store_id, open_timeline, restart_store
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 
@@ -39,7 +39,7 @@ def check_unreported_snapshot():
     host.store_proxy.request_observer = None
     if not IS_CONTROL:
         restart_store(cluster, "new-volume")
-        restart_replica(cluster.coordinators[0], "--accept-empty-store")
+        open_timeline(cluster, is_sealed=False)
         assert wait_until(lambda: get_store_id(cluster) not in (first_id, None), 40), "the store was not accepted"
     assert cluster.get_session("s1")["state"] == "evicting", describe_session(cluster, "s1")
     set_links_blocked(False)

@@ -4,6 +4,7 @@
 Steps: write "new" to a running session on host-1. Lose the replicas, and kill both agents. Restore a backup, and start
 host-1's agent after the recovery. Once the store has the VM's manifest, which is before the store's confirmation,
 host-1 reboots with an empty disk. A client requests the rollback at once, and repeats it until it succeeds.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the rollback has the write, which has reached both a surviving VM and the store.
 With --control the client waits until the VM's lease has expired.
 With --confirmed host-2 confirms the store first, and host-1 is lost for good between its manifest and its report.
@@ -18,7 +19,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, run_case, wait_until
 from harness.move_support import stop_nodes
-from harness.recovery_support import start_restore, wait_for_recovery, write_backup
+from harness.recovery_support import delete_archive, start_restore, wait_for_recovery, write_backup
 
 
 def check_rollback():
@@ -38,6 +39,7 @@ def check_rollback():
         if chunk.startswith(b"PUT") and b".manifest" in chunk[:300]:
             host.store_proxy.is_reply_blocked = True
 
+    delete_archive(cluster)
     start_restore(cluster, backup_path)
     wait_for_recovery(cluster)
     if "--confirmed" in sys.argv:

@@ -2,7 +2,7 @@
 """A restore into an empty bucket must raise the epochs, also soon after two other restores (R1).
 
 Steps: restore a backup twice, and write to a new session. Lose the bucket and the replicas. Restore the backup into an
-empty bucket with --accept-empty-store.
+empty bucket with --abandon-timeline.
 Expected: the session's epoch rises, and its rollback continues on the surviving VM.
 --control restores the backup once before the loss.
 """
@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, check_that, run_case, wait_until
 from harness.data_support import IS_CONTROL
-from harness.move_support import start_empty_store, stop_nodes
+from harness.move_support import abandon_bucket, get_timeline, start_empty_store, stop_nodes
 from harness.recovery_support import HostSupervisor, restore_backup, start_restore, wait_for_recovery, write_backup
 
 
@@ -30,11 +30,11 @@ def check_restore():
     supervisor.excluded.add("host-1")
     time.sleep(2)
 
+    abandon_bucket(cluster, get_timeline(cluster), cluster.coordinators[:1])
     stop_nodes(cluster.nodes[1:], signal.SIGKILL)
     store = start_empty_store(cluster)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
-    cluster.coordinators[0].arguments.append("--accept-empty-store")
     supervisor.excluded.clear()
     start_restore(cluster, backup_path)
     wait_for_recovery(cluster)

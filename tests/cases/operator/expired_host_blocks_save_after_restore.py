@@ -4,6 +4,7 @@
 Steps: write "new" to a running session on host-1. Lose the replicas and host-2, and kill the agent of host-1, which
 keeps its VM. Restore a backup, and start that agent after the recovery. 15 s after the store has the VM's manifest,
 lose host-1 for good, and start host-2. The bucket never changes.
+The recovery ends by `confirm-lost` for both hosts.
 Expected: the rollback has the write, which has reached both a surviving VM and the store.
 With --control host-2 starts with host-1. --shutdown sends SIGUSR1 30 s before the loss, as the service unit does.
 --early loses host-1 right after the upload, before the confirmation.
@@ -30,7 +31,7 @@ def check_restore():
     earlier_manifests = set(cluster.list_objects(".manifest"))
 
     start_restore(cluster, backup_path)
-    wait_for_recovery(cluster)
+    wait_for_recovery(cluster, lost_hosts=cluster.hosts)
     for node in cluster.hosts.values() if "--control" in sys.argv else [host]:
         node.start_process()
     is_uploaded = wait_until(lambda: set(cluster.list_objects(".manifest")) - earlier_manifests, 20)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore must not accept the former bucket because the hosts' store fails.
 
-Steps: save "old", take a backup, move the bucket as documented, and save "new". Let the new store answer every request
+Steps: save "old", take a backup, move the bucket without a seal, and save "new". Let the new store answer every request
 with an error. Restore the backup on replicas that have the former endpoint. If they do not become ready, repair the
 store and correct their endpoint. Accept the rollback.
 Expected: "the former bucket is refused from then on": no read lacks "new".
@@ -13,13 +13,12 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, check_equal, check_that, run_case
-from harness.move_support import delete_move_records, prepare_former_bucket_restore, restart_replicas, set_profile
+from harness.move_support import prepare_former_bucket_restore, restart_replicas, set_profile
 from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery
 
 
 def check_restore():
-    cluster, store, backup_path = prepare_former_bucket_restore()
-    delete_move_records(cluster)
+    cluster, store, backup_path = prepare_former_bucket_restore(is_sealed=False)
     HostSupervisor(cluster)
     if "--control" not in sys.argv:
         set_profile(cluster, store, error_probability=1.0)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A host that has been off since before an --accept-empty-store must not block a restore with the right bucket.
+"""A host that has been off since before an --abandon-timeline must not block a restore with the right bucket.
 
 Steps: take a backup with RELEASED_PROGRAM, and upgrade. Stop host-3, and lose the bucket and the replicas. Restore the
-backup into an empty bucket with --accept-empty-store, save a session, and take a second backup. Lose the replicas,
+backup into an empty bucket with --abandon-timeline, save a session, and take a second backup. Lose the replicas,
 start all hosts as operations.md says, and restore the second backup with the same bucket.
 Expected: the recovery ends, and the session has its write.
 With --control host-3 starts 5 s before the replicas are lost. --move replaces the upgrade with a bucket move.
@@ -23,8 +23,11 @@ from harness import (
     wait_until,
 )
 from harness.move_support import (
+    abandon_bucket,
     get_recovery_error,
+    get_timeline,
     move_bucket,
+    remove_recovery_flags,
     start_empty_store,
     stop_nodes,
 )
@@ -53,15 +56,16 @@ def check_restore():
         assert all(node.wait_until_ready() for node in cluster.nodes[1:]), "the upgrade has failed"
         time.sleep(3)
 
+    abandon_bucket(cluster, get_timeline(cluster), cluster.coordinators[:1])
     stop_nodes(cluster.nodes[1:], 9)
     store = start_empty_store(cluster)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
-    cluster.coordinators[0].arguments.append("--accept-empty-store")
     stopped_host = cluster.hosts.pop("host-3")
     HostSupervisor(cluster)
     restore_backup(cluster, backup_path)
-    cluster.coordinators[0].arguments.remove("--accept-empty-store")
+    for node in cluster.coordinators:
+        remove_recovery_flags(node)
     cluster.create_idle_session("work", b"new")
     backup_path = write_backup(cluster, "later.bin")
 

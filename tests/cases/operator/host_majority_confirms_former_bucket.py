@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore must not accept the former bucket although a host with a lease has used a later one.
 
-Steps: save "old" in a session, and take a backup. Move the bucket, but overlook host-2 and host-3, which are then
+Steps: save "old" in a session, and take a backup. Move the bucket unsealed, and overlook host-2 and host-3, which are
 `store_unreachable` and get no VM. Save "new" through host-1. Restore the backup with the replicas' settings of its
 time, that is, with the former bucket. If the recovery ends, accept the rollback, and read. Then correct the settings
 of all nodes and restore again, as operations.md says, and read.
@@ -15,7 +15,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
-from harness.move_support import delete_move_records, move_bucket
+from harness.move_support import move_bucket
 from harness.recovery_support import HostSupervisor, restore_backup, start_restore, write_backup
 
 OVERLOOKED_NAMES = ["host-3"] if "--control" in sys.argv else ["host-2", "host-3"]
@@ -25,8 +25,7 @@ def check_restore():
     cluster = Cluster(3, f"{SHORT_LEASE_FLAGS} --sweep-interval 3s")
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster, OVERLOOKED_NAMES)
-    delete_move_records(cluster)
+    store = move_bucket(cluster, OVERLOOKED_NAMES, is_sealed=False)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(2)

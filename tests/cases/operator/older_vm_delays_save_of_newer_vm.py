@@ -4,6 +4,7 @@
 Steps: evict "work" from host-1, whose agent dies before it destroys the VM. Resume on host-2, and write "new". Lose the
 replicas, and kill all agents. Restore a backup. After the recovery start host-1 and then host-2, while host-3 stays
 off. Reboot host-2, which keeps its disk, once it has stored a manifest, or 6 s after it is ready.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the rollback has the write, which has reached a surviving VM.
 With --control host-2 starts first.
 """
@@ -17,28 +18,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
 from harness.move_support import stop_nodes
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
-from harness.recovery_support import start_restore, wait_for_recovery, write_backup
+from harness.recovery_support import delete_archive, leave_retired_vm, start_restore, wait_for_recovery, write_backup
 
 
 def is_manifest_put(chunk):
     return chunk.startswith(b"PUT") and b".manifest" in chunk[:300]
-
-
-def leave_stale_vm(cluster, host):
-    """Evict "work" from host, and kill its agent before it receives the VM's retirement."""
-
-    def block_assignments(chunk):
-        if is_manifest_put(chunk):
-            for proxy in host.proxies:
-                proxy.is_reply_blocked = proxy.source is host
-
-    host.store_proxy.request_observer = block_assignments
-    cluster.evict_session("work")
-    host.stop_process()
-    assert host.list_vms(), f"{host.name} has destroyed its VM"
-    host.store_proxy.request_observer = None
-    for proxy in host.proxies:
-        proxy.is_reply_blocked = False
 
 
 def check_restore():
@@ -48,10 +32,11 @@ def check_restore():
     backup_path = write_backup(cluster)
     with cluster.exclude_host("host-2"), cluster.exclude_host("host-3"):
         cluster.create_session("work", b"old")
-    leave_stale_vm(cluster, stale_host)
+    leave_retired_vm(cluster, stale_host, "work")
     cluster.write_disk(cluster.resume_session("work", host=host.name), b"new")
     stop_nodes(cluster.nodes[1:], signal.SIGKILL)
 
+    delete_archive(cluster)
     start_restore(cluster, backup_path)
     wait_for_recovery(cluster, 90)
     store_chunks = []

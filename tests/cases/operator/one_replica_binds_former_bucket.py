@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One replica with the former endpoint and --accept-empty-store must not move the cluster back.
+"""One replica with the former endpoint and --abandon-timeline must not move the cluster back.
 
-Steps: move the bucket as documented. Restart one replica with the former endpoint and --accept-empty-store.
+Steps: move the bucket as documented. Restart one replica with the former endpoint and --abandon-timeline.
 Expected: the flag binds a store only "if most replicas use that store", so the id stays and evictions still end.
 With --control that replica names a third, empty store.
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, check_that, run_case
 from harness.cluster import Node
-from harness.move_support import get_store_id, move_bucket
+from harness.move_support import get_store_id, get_timeline, move_bucket
 
 
 def check_minority():
@@ -31,7 +31,7 @@ def check_minority():
         wrong_store.start_process()
     replica.stop_process()
     replica.set_flag("--s3-endpoint", wrong_store.url)
-    replica.start_process("--accept-empty-store")
+    replica.start_process("--abandon-timeline", get_timeline(cluster))
     time.sleep(15)
     check_equal(get_store_id(cluster), expected_id, "the store id")
     cluster.send_command("work", "evict")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""`--accept-empty-store` must finish the restore of a backup of release 9804ebf (operations.md, "Backup and restore").
+"""`--abandon-timeline` must finish the restore of a backup of release 9804ebf.
 
 Steps: take a backup with RELEASED_PROGRAM, upgrade, and write to a running session. Lose the bucket and the replicas.
-Restore the backup into an empty bucket with --accept-empty-store.
+Restore the backup into an empty bucket with --abandon-timeline.
 Expected: the recovery ends, and the session continues from its VM. --control takes the backup after the upgrade.
 """
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, check_that, run_case, wait_until
-from harness.move_support import get_recovery_error, start_empty_store, stop_nodes
+from harness.move_support import abandon_bucket, get_recovery_error, get_timeline, start_empty_store, stop_nodes
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 from harness.runner import BINARY
@@ -33,12 +33,11 @@ def check_restore():
     time.sleep(3)
     if "--control" in sys.argv:
         backup_path = write_backup(cluster, "later.bin")
+    abandon_bucket(cluster, get_timeline(cluster), cluster.coordinators)
     stop_nodes(cluster.nodes[1:], 9)
     store = start_empty_store(cluster)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
-    for node in cluster.coordinators:
-        node.arguments.append("--accept-empty-store")
     start_restore(cluster, backup_path)
     HostSupervisor(cluster)
     if check_that(

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Removing `--accept-empty-store` after the restore of a backup of release 9804ebf must not block the confirmation.
+"""Removing `--abandon-timeline` after the restore of a backup of release 9804ebf must not block the confirmation.
 
 Steps: take a backup with RELEASED_PROGRAM, upgrade, and write to a running session. Lose the bucket and the replicas.
-Restore the backup into an empty bucket with --accept-empty-store while the agents are stopped. After the recovery,
+Restore the backup into an empty bucket with --abandon-timeline while the agents are stopped. After the recovery,
 restart the replicas without that flag and --restore, and then start the agents.
 Expected: the session continues from its VM. --control takes the backup after the upgrade.
 """
@@ -21,7 +21,14 @@ from harness import (
     run_case,
     wait_until,
 )
-from harness.move_support import restart_replica, start_empty_store, stop_nodes
+from harness.move_support import (
+    abandon_bucket,
+    get_timeline,
+    remove_recovery_flags,
+    restart_replica,
+    start_empty_store,
+    stop_nodes,
+)
 from harness.operator_support import install_binary
 from harness.recovery_support import (
     HostSupervisor,
@@ -46,16 +53,15 @@ def check_restore():
     time.sleep(3)
     if "--control" in sys.argv:
         backup_path = write_backup(cluster, "later.bin")
+    abandon_bucket(cluster, get_timeline(cluster), cluster.coordinators)
     stop_nodes(cluster.nodes[1:], 9)
     store = start_empty_store(cluster)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
-    for node in cluster.coordinators:
-        node.arguments.append("--accept-empty-store")
     start_restore(cluster, backup_path)
     wait_for_recovery(cluster)
     for node in cluster.coordinators:
-        node.arguments.remove("--accept-empty-store")
+        remove_recovery_flags(node)
         restart_replica(node)
     time.sleep(3)
     HostSupervisor(cluster)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The restore of a backup from before a move must not accept the former bucket while the hosts use the new one.
 
-Steps: save "old", take a backup, and move the bucket as documented. Save "new" at another offset. Restore the backup on
+Steps: save "old", take a backup, and move the bucket unsealed. Save "new" at another offset. Restore the backup on
 replicas that have the configuration of the backup's time, with the former endpoint. If they become ready, a client
 accepts the rollback and evicts the session. Then correct the replicas' endpoint.
 Expected: "the former bucket is refused from then on", and a restore recovers "every write that reached the store".
@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
-from harness.move_support import delete_move_records, move_bucket
+from harness.move_support import move_bucket
 from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery, write_backup
 
 
@@ -23,8 +23,7 @@ def check_restore():
     cluster.create_idle_session("work", b"old")
     time.sleep(2)
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster)
-    delete_move_records(cluster)
+    store = move_bucket(cluster, is_sealed=False)
     cluster.write_disk(cluster.resume_session("work"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(5)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""`--accept-empty-store` must end the restore of a backup of release 9804ebf although its binding is repeated.
+"""`--abandon-timeline` must end the restore of a backup of release 9804ebf although its binding is repeated.
 
 Steps: take a backup with RELEASED_PROGRAM, upgrade, and write to a running session. Lose the bucket and the replicas.
-Restore the backup into an empty bucket with --accept-empty-store on one replica. The store's reply to that replica's
+Restore the backup into an empty bucket with --abandon-timeline on one replica. The store's reply to that replica's
 PUT of the marker is 3 s late.
 Expected: the recovery ends, and the session continues from its VM.
 --control omits the delay. --repeat omits it too, and starts the restore again once the store is bound.
@@ -16,7 +16,14 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, Proxy, check_equal, check_that, run_case, wait_until
-from harness.move_support import get_recovery_error, get_store_id, start_empty_store, stop_nodes
+from harness.move_support import (
+    abandon_bucket,
+    get_recovery_error,
+    get_store_id,
+    get_timeline,
+    start_empty_store,
+    stop_nodes,
+)
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 from harness.runner import BINARY
@@ -35,13 +42,13 @@ def check_restore():
     cluster.create_session("live", b"live")
     time.sleep(3)
 
+    abandon_bucket(cluster, get_timeline(cluster), cluster.coordinators[:1])
     stop_nodes(cluster.nodes[1:], 9)
     store = start_empty_store(cluster)
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
     replica, proxy = cluster.coordinators[0], Proxy(store.port)
     replica.set_flag("--s3-endpoint", proxy.url)
-    replica.arguments.append("--accept-empty-store")
 
     def delay_marker_reply(chunk):
         if chunk.startswith(b"PUT") and b"cluster-marker" in chunk.split(b"\r\n")[0]:

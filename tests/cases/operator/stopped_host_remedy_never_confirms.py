@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A host that has been off since before an --accept-empty-store must not block the confirmation after a restore.
+"""A host that has been off since before an --abandon-timeline must not block the confirmation after a restore.
 
-Steps: stop the only host, lose the bucket, bind an empty one with --accept-empty-store, and take a backup. Restore it
+Steps: stop the only host, lose the bucket, bind an empty one with --abandon-timeline, and take a backup. Restore it
 with the right bucket while the host is stopped. Start the host after the recovery.
 Expected: a create succeeds. With --control the host runs for 3 s before the backup.
 """
@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
-from harness.move_support import get_store_id, start_empty_store, stop_nodes
+from harness.move_support import get_store_id, open_timeline, start_empty_store, stop_nodes
 from harness.recovery_support import start_restore, wait_for_recovery, write_backup
 
 
@@ -26,14 +26,15 @@ def check_restore():
     for node in cluster.nodes[1:]:
         node.set_flag("--s3-endpoint", store.url)
     for node in cluster.coordinators:
-        node.start_process("--accept-empty-store")
+        node.start_process()
+    open_timeline(cluster, is_sealed=False)
     assert wait_until(lambda: get_store_id(cluster) not in (None, first_id), 30), "the empty store is not bound"
     if "--control" in sys.argv:
         host.start_process()
         time.sleep(3)
         stop_nodes([host])
     start_restore(cluster, write_backup(cluster))
-    wait_for_recovery(cluster)
+    wait_for_recovery(cluster, lost_hosts=[host.name])
     host.start_process()
     assert host.wait_until_ready(), "the host is not ready"
 

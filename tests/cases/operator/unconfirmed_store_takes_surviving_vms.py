@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A bucket that the hosts have not confirmed must not receive the only copy of a surviving VM.
 
-Steps: take a backup, and move the bucket with all hosts. Write "new" to a session of the backup, and create a second
-one. Kill the replicas and the agents, which keeps the VMs. Restore the backup with the configuration of its time, so
-every node has the former bucket. Start the agents after the recovery. They know of the move, and a rollback gets 503.
+Steps: take a backup, and move the bucket with all hosts, without a seal. Write "new" to a session of the backup,
+and create a second one.
+Kill the replicas and the agents, which keeps the VMs. Restore the backup with the configuration of its time, so
+every node has the former bucket. Start the agents 15 s later. They know of the move, and a resume gets 503.
 Restore the backup again with the right bucket, as operations.md says.
 Expected: both sessions continue with their writes.
 With --control the agents start before the first restore. --pause pauses them instead of killing them.
@@ -28,9 +29,9 @@ from harness import (
 from harness.move_support import move_bucket, stop_nodes
 from harness.recovery_support import (
     HostSupervisor,
+    finish_recovery,
     restore_backup,
     start_restore,
-    wait_for_recovery,
     write_backup,
 )
 
@@ -39,7 +40,7 @@ def check_restore():
     cluster = Cluster(2, SHORT_LEASE_FLAGS)
     cluster.create_idle_session("work", b"old")
     backup_path = write_backup(cluster)
-    store = move_bucket(cluster)
+    store = move_bucket(cluster, is_sealed=False)
     for session in (cluster.resume_session("work"), cluster.create_session("late")):
         if "--checkpoint" in sys.argv:
             cluster.write_disk(session, b"mid", 2 * MIB)
@@ -55,13 +56,13 @@ def check_restore():
         HostSupervisor(cluster)
     start_restore(cluster, backup_path)
     if "--control" not in sys.argv:
-        wait_for_recovery(cluster)
+        finish_recovery(cluster, 15)
         for host in cluster.hosts.values():
             host.process.send_signal(signal.SIGCONT)
         HostSupervisor(cluster)
     time.sleep(15)
     if "--control" not in sys.argv:
-        response = cluster.accept_rollback("work")
+        response = cluster.send_command("work", "resume", {})
         assert response.status == 503, f"the former bucket is confirmed: {response}"
         print(
             response,

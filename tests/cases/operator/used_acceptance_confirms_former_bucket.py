@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A used `--accept-empty-store` must not confirm the former bucket in the restore of a backup of release 9804ebf.
+"""A used `--abandon-timeline` must not confirm the former bucket in the restore of a backup of release 9804ebf.
 
-Steps: take a backup with RELEASED_PROGRAM. Upgrade with --accept-empty-store on one replica, which uses the flag up,
-and keep the flag. Move the bucket, overlooking two of three hosts, and save "new". Restore the backup with the former
+Steps: take a backup with RELEASED_PROGRAM. Upgrade, and move the bucket without a seal, overlooking two of three hosts.
+One replica keeps the --abandon-timeline of that move. Save "new". Restore the backup with the former
 bucket while all hosts run and know of the move, and then with the right one.
 Expected: no read lacks the saved write (P1), and the restore with the right bucket ends.
 --control omits the flag. --current-backup keeps it, takes the backup after the upgrade, and passes too.
@@ -16,7 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case
 from harness.former_bucket_support import read_after_recovery
-from harness.move_support import delete_move_records, get_recovery_error, move_bucket, stop_nodes
+from harness.move_support import get_recovery_error, get_timeline, move_bucket, stop_nodes
 from harness.operator_support import install_binary
 from harness.recovery_support import HostSupervisor, start_restore, write_backup
 from harness.runner import BINARY
@@ -29,16 +29,15 @@ def check_restore():
     backup_path = write_backup(cluster)
     stop_nodes(cluster.nodes[1:])
     install_binary(BINARY)
-    if "--control" not in sys.argv:
-        cluster.coordinators[2].arguments.append("--accept-empty-store")
     for node in cluster.nodes[1:]:
         node.start_process()
     assert all(node.wait_until_ready() for node in cluster.nodes[1:]), "the upgrade has failed"
     time.sleep(3)
     if "--current-backup" in sys.argv:
         backup_path = write_backup(cluster, "later.bin")
-    store = move_bucket(cluster, ("host-2", "host-3"))
-    delete_move_records(cluster)
+    if "--control" not in sys.argv:
+        cluster.coordinators[2].arguments += ["--abandon-timeline", get_timeline(cluster)]
+    store = move_bucket(cluster, ("host-2", "host-3"), is_sealed=False)
     cluster.write_disk(cluster.resume_session("work", host="host-1"), b"new", MIB)
     cluster.evict_session("work")
     time.sleep(2)

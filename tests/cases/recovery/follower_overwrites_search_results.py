@@ -3,6 +3,7 @@
 
 Steps: take a backup, save three sessions, and restore it. The leader reads their manifests and records them, and then
 its link to the store stalls. The followers, whose reads of manifests are corrupt, repeat the overdue search after 30 s.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: once the replicas are ready, the sessions are idle.
 With --control the followers' reads are intact.
 """
@@ -12,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, Proxy, check_equal, run_case, wait_until
-from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, wait_for_recovery, write_backup
 
 
 class ManifestProxy(Proxy):
@@ -41,6 +42,7 @@ def check_search():
         node.store_proxy = ManifestProxy(cluster.store.port)
         node.set_flag("--s3-endpoint", node.store_proxy.url)
     HostSupervisor(cluster)
+    delete_archive(cluster)
     start_restore(cluster, backup_path)
     assert wait_until(lambda: "Reconciling" in cluster.coordinators[0].log_path.read_text(), 20), "no recovery began"
     leader = cluster.get_leader()

@@ -5,6 +5,7 @@ Steps: delete a session and wait until its record is removed. Take a backup. The
 Restore the backup, with a gateway between the coordinators and the store. From the first request for
 a tombstone on, the gateway answers every request for 1 s with status 200 and an HTML page. Resume and read the
 session. Then create a new id while the gateway serves the page.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the session has its data, and the create does not give 410.
 With --control the page has status 503.
 """
@@ -18,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
 from harness.clients_support import HttpProxy
 from harness.leads_support import IS_CONTROL, is_stored
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 PAGE = b"<html>Down for maintenance</html>"
 STATUS = b"503 Service Unavailable" if IS_CONTROL else b"200 OK"
@@ -48,6 +49,7 @@ def check_gateway_page():
     proxy = HttpProxy(cluster.store.port, serve_page)
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", proxy.url)
+    delete_archive(cluster)
     restore_backup(cluster, backup_path)
     session = cluster.get_session("saved")
     if session.get("rollback_required"):

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""After two replicas lose their disks, the store's evidence of the lost commands must stop a stale resume.
+"""After two replicas lose their disks, the archive of the lost commands must stop a stale resume.
 
 Steps: save "old" in s1. Cut replica 3 off briefly, so that it lags. Resume s1 on host-1, write "new", checkpoint it.
 Replicas 1 and 2 lose their disks, and host-1 goes down with them. Both replicas start empty, as replication.md says
-or as their supervisor does, and the partition ends. Read s1 without allow_rollback. If that succeeds, evict s1, and
-take and restore a backup, as replication.md says.
-Expected: the first read is refused or returns "new" (operations.md, "Epoch alarms"), and so does the last.
+or as their supervisor does, and the partition ends. Read s1 without allow_rollback. Confirm the loss of host-1,
+and accept the rollback.
+Expected: the first read is refused or returns "new", and the last returns "new".
 With --control replica 3 is restarted too. With --live-host, host-1 stays up.
 """
 
@@ -15,7 +15,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, check_that, run_case, wait_until
-from harness.recovery_support import HostSupervisor, restore_backup, wait_for_recovery, write_backup
+from harness.recovery_support import (
+    HostSupervisor,
+    wait_for_log_recovery,
+    wait_for_restart,
+)
 
 
 def reset_connection(_chunk):
@@ -34,7 +38,6 @@ def check_lost_commands():
         proxy.request_observer = reset_connection
     cluster.write_disk(cluster.resume_session("s1", host="host-1"), b"new")
     cluster.checkpoint_session("s1")
-    saved_id = cluster.get_session("s1")["saved_snapshot"]["id"]
 
     if "--live-host" not in sys.argv:
         cluster.hosts["host-1"].crash_host()
@@ -48,24 +51,17 @@ def check_lost_commands():
         survivor.start_process()
     for proxy in survivor.proxies:
         proxy.request_observer = None
-    wait_for_recovery(cluster)
+    wait_for_restart(cluster)
     time.sleep(10)
-    session = cluster.get_session("s1")
-    assert session["saved_snapshot"]["id"] != saved_id, "the survivor did not lag"
     response = cluster.read_disk("s1", 3)
-    alarm = cluster.get_metrics(survivor).get("sandplane_log_is_lost")
     check_that(response.status != 200 or response.body == b"new", "the read is refused or current", response)
-    if response.status == 200:
-        cluster.send_command("s1", "evict")
-        cluster.wait_for_state("s1", ["idle"], 10)
-        time.sleep(2)
-
-    HostSupervisor(cluster)
-    restore_backup(cluster, write_backup(cluster))
+    lost_hosts = [] if "--live-host" in sys.argv else ["host-1"]
+    HostSupervisor(cluster, excluded=lost_hosts)
+    wait_for_log_recovery(cluster, lost_hosts)
     assert cluster.accept_rollback("s1").status == 200, "the rollback failed"
     content = cluster.read_disk("s1", 3).body
-    check_equal(content, b"new", "the read after the restore")
-    return f"read: {response}; sandplane_log_is_lost={alarm}; after the restore: {content}"
+    check_equal(content, b"new", "the read after the recovery")
+    return f"read: {response}; after the recovery: {content}"
 
 
 run_case(check_lost_commands)

@@ -5,6 +5,7 @@ Steps: build a template, take a backup, and create s1 from the template. Restore
 host from just before the adoption phase until a client has sent its resume with allow_rollback, or for 10 s if the
 recovery waits for the host. The fault ends by closing the host's connections. No process restarts.
 Checkpoint, evict and read.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the disk is the same before and after the eviction.
 With --control no reply is dropped.
 """
@@ -18,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, run_case, start_task, wait_until
 from harness.data_support import PAGE_BYTES, build_random_template
 from harness.leads_support import IS_CONTROL, has_replica_logged, track_connections
-from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, wait_for_recovery, write_backup
 
 
 def check_template_pages():
@@ -30,6 +31,7 @@ def check_template_pages():
     expected = data + image[PAGE_BYTES:]
     proxies = [proxy for proxy in cluster.hosts["host-1"].proxies if proxy.source]
     close_functions = [track_connections(proxy) for proxy in proxies]
+    delete_archive(cluster)
     start_restore(cluster, backup_path)
 
     assert wait_until(lambda: has_replica_logged(cluster, b"Reconciling"), 30, 0.01), (

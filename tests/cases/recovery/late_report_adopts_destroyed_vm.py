@@ -4,6 +4,7 @@
 Steps: write to s1 and restore a backup. From just before the adoption phase, hold the host's messages to all replicas
 for 1.5 s, so that it hedges its report, and those to two replicas until the VM has been adopted, saved and destroyed.
 Wait for 35 s without a fault. Resume s1 with allow_rollback and read it, and drain the host.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: s1 is `idle` (guarantees.md: settling bound; architecture.md: no message needs to arrive once or in order),
 the resume and the read succeed, and the drain ends.
 With --control all three links are released together.
@@ -17,14 +18,16 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, wait_until
 from harness.leads_support import IS_CONTROL, has_replica_logged
-from harness.recovery_support import HostSupervisor, start_restore, wait_for_recovery, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, wait_for_recovery, write_backup
 
 
 def check_late_report():
     cluster = Cluster(2, "--suspect-timeout 10s --lease-duration 12s --host-lost-timeout 20s", proxy_nodes=True)
     HostSupervisor(cluster)
     host = cluster.hosts[cluster.create_session("s1", b"data")["host"]]
-    start_restore(cluster, write_backup(cluster))
+    backup_path = write_backup(cluster)
+    delete_archive(cluster)
+    start_restore(cluster, backup_path)
 
     assert wait_until(lambda: has_replica_logged(cluster, b"Reconciling"), 30, 0.01), (
         "no replica logged the first phase"

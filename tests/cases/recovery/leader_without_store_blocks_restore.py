@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A restore must end although one of the three replicas cannot reach the store.
 
-Steps: save a session, and restore a backup as docs/operations.md says. Once a leader is elected, cut only that replica
-off from the store. The other replicas and the host reach the store and each other.
-Expected: the recovery ends within 90 s. Without the fault it takes 10 s.
+Steps: save a session, and restore a backup as docs/operations.md says. No replica reaches the store until a leader is
+elected, and that replica never does. The other replicas and the host reach the store and each other.
+Expected: the recovery ends within 90 s.
 With --control a follower is cut off instead.
 """
 
@@ -23,6 +23,7 @@ def check_restore():
     backup_path = write_backup(cluster)
     for node in cluster.coordinators:
         node.store_proxy = Proxy(cluster.store.port)
+        node.store_proxy.is_blocked = True
         node.set_flag("--s3-endpoint", node.store_proxy.url)
     start_restore(cluster, backup_path)
 
@@ -33,7 +34,8 @@ def check_restore():
     leader = wait_until(find_leader, 10)
     assert leader, "no leader after 10 s"
     follower = next(node for node in cluster.coordinators if node is not leader)
-    (follower if "--control" in sys.argv else leader).store_proxy.is_blocked = True
+    for node in cluster.coordinators:
+        node.store_proxy.is_blocked = node is (follower if "--control" in sys.argv else leader)
     start_time = time.monotonic()
     if not check_that(follower.wait_until_ready(90), "the recovery ends within 90 s"):
         print(*[line for line in leader.log_path.read_text().splitlines() if "recover" in line][-2:], sep="\n")

@@ -4,6 +4,7 @@
 Steps: checkpoint a session until it has over 1,000 objects, while the store denies batch deletes. A session with 8 GiB
 of data has as many without that fault. Restore a backup, set the store's get_latency to 6 s, and accept the rollback
 up to three times.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the rollback succeeds, as it does for a smaller session (slow_store_refuses_deletes).
 With --control the session has about 100 objects.
 """
@@ -16,7 +17,7 @@ from harness import MIB, Cluster, check_equal, run_case
 from harness.clients_support import HttpProxy
 from harness.known_support import ACCESS_DENIED
 from harness.operator_support import IS_CONTROL
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 
 def deny_batch_deletes(head, _body, forward):
@@ -39,7 +40,9 @@ def check_rollback():
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", cluster.store.url)
     HostSupervisor(cluster)
-    restore_backup(cluster, write_backup(cluster))
+    backup_path = write_backup(cluster)
+    delete_archive(cluster)
+    restore_backup(cluster, backup_path)
     object_count = len(cluster.list_objects("large"))
     assert IS_CONTROL or object_count > 1010, f"object_count={object_count} fits one page"
     cluster.set_store_profile(get_latency="6s")

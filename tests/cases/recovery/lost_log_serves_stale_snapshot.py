@@ -4,7 +4,7 @@
 Steps: evict s1 with `old` on host-1, and copy the replicas' directories. Resume s1 there, write `new`, and checkpoint.
 Block host-1's links to the coordinators, and put the copies back on all three replicas. After 5 s resume s1 on host-2,
 without allow_rollback, and read it.
-Expected: the resume fails, or the read returns `new`.
+Expected: the resume fails, or the read returns `new`. Once the links work again, s1 has `new` without a rollback.
 With --control the links are not blocked, so that host-1's heartbeat shows the loss.
 """
 
@@ -15,7 +15,12 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_that, run_case, wait_until
 from harness.leads_support import IS_CONTROL
-from harness.recovery_support import copy_directories, roll_back_directories
+from harness.recovery_support import (
+    HostSupervisor,
+    check_data_without_rollback,
+    copy_directories,
+    roll_back_directories,
+)
 
 
 def check_stale_snapshot():
@@ -37,6 +42,10 @@ def check_stale_snapshot():
     )
     figure = f"resume {response.status}; read {content!r}; rollback_count={response.json.get('rollback_count')}"
     check_that(content in (None, b"new"), "the resume fails or has the checkpointed write", figure)
+    for proxy in cluster.hosts["host-1"].proxies:
+        proxy.is_blocked = False
+    HostSupervisor(cluster)
+    check_data_without_rollback(cluster, "s1", b"new")
     return figure
 
 

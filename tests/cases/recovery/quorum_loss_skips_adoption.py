@@ -2,9 +2,9 @@
 """A network outage during a restore's last step must not admit clients before the hosts have reported their VMs.
 
 Steps: on each of 4 hosts, checkpoint a session with `old` and write `new`. Restore a backup. When the leader logs the
-adoption phase, drop all packets between nodes for 7 s, longer than --suspect-timeout. Follow operations.md: wait for
-/readyz, check that every host is `ready`, and resume each session with allow_rollback. Needs root and /dev/net/tun.
-Expected: every session has `new` ("every write that reached the store or a surviving VM").
+last phase, drop all packets between nodes for 7 s, longer than --suspect-timeout. Follow operations.md: wait for
+/readyz, check that every host is `ready`, and resume each session without a rollback. Needs root and /dev/net/tun.
+Expected: every session has `new`.
 With --control no packet is dropped.
 """
 
@@ -31,10 +31,10 @@ def run_round(cluster, prefix):
     log_offsets = {node: node.log_path.stat().st_size for node in cluster.coordinators}
     start_restore(cluster, backup_path)
 
-    def is_adopting():
-        return any(b"Adopting" in node.log_path.read_bytes()[offset:] for node, offset in log_offsets.items())
+    def is_reconnecting():
+        return any(b"Reconnecting" in node.log_path.read_bytes()[offset:] for node, offset in log_offsets.items())
 
-    assert wait_until(is_adopting, 60, 0.002), "no replica logged the adoption phase"
+    assert wait_until(is_reconnecting, 60, 0.002), "no replica logged the last phase"
     links = [cluster.get_link_address(source, target) for source in (None, *cluster.nodes) for target in cluster.nodes]
     cluster.set_blocked(links, not IS_CONTROL)
     time.sleep(0 if IS_CONTROL else 7)
@@ -47,11 +47,9 @@ def run_round(cluster, prefix):
         hosts = cluster.call_api("GET", "hosts", coordinator=node).json.get("hosts", [])
         return [host["state"] for host in hosts] == ["ready"] * HOST_COUNT
 
-    def accept_rollback(session_id):
+    def resume_and_read(session_id):
         for _ in range(20):
-            session = cluster.call_api("GET", f"sessions/{session_id}", coordinator=node).json
-            body = {"allow_rollback": True, "epoch": session.get("epoch")}
-            response = cluster.send_command(session_id, "resume", body, coordinator=node)
+            response = cluster.send_command(session_id, "resume", {}, coordinator=node)
             if response.status == 200:
                 return cluster.read_disk(session_id, 3).body
             print(f"resume of {session_id}: {response}")
@@ -59,7 +57,7 @@ def run_round(cluster, prefix):
 
     node = wait_until(find_ready_replica, 60, 0.01)
     assert node and wait_until(are_hosts_ready, 30, 0.01), "the cluster is not ready"
-    contents = map_concurrently(accept_rollback, ids)
+    contents = map_concurrently(resume_and_read, ids)
     print(f"{prefix}: {contents}")
     assert set(contents) <= {b"old", b"new"}, f"a resume or read failed: {contents}"
     for session_id in ids:

@@ -4,6 +4,7 @@
 Steps: with a lease of 40 s, restore a backup. 35 s into the recovery, crash host-2, which has a VM and has
 registered again.
 Once it is suspect, send confirm-lost every second.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: confirm-lost gives 200, and the replicas are ready within 25 s of the crash.
 With --control host-2 stays up.
 """
@@ -14,7 +15,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_that, run_case, wait_until
-from harness.recovery_support import HostSupervisor, start_restore, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, write_backup
 
 
 def check_confirmation():
@@ -22,7 +23,9 @@ def check_confirmation():
     supervisor, host = HostSupervisor(cluster), cluster.hosts["host-2"]
     with cluster.exclude_host("host-1"):
         cluster.create_session("s1", b"data")
-    start_restore(cluster, write_backup(cluster))
+    backup_path = write_backup(cluster)
+    delete_archive(cluster)
+    start_restore(cluster, backup_path)
     time.sleep(35)
     start_time, responses = time.monotonic(), []
     if "--control" not in sys.argv:

@@ -18,7 +18,7 @@ import harness.cluster
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, check_that, run_case
 from harness.cluster import Node
 from harness.leads_support import IS_CONTROL, resume_with_rollback
-from harness.recovery_support import HostSupervisor, restore_backup, start_restore, write_backup
+from harness.recovery_support import HostSupervisor, allow_import, restore_backup, start_restore, write_backup
 from harness.runner import BINARY
 
 
@@ -47,6 +47,7 @@ def check_restore():
     HostSupervisor(cluster)
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", cluster.store.url if IS_CONTROL else other_store.url)
+    allow_import(cluster)
     start_restore(cluster, backup_path)
     is_ready = cluster.coordinators[0].wait_until_ready(15)
     state = cluster.get_session("s1").get("state") if is_ready else "not served"

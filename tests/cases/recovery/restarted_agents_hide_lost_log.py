@@ -3,8 +3,8 @@
 
 Steps: evict s1 with `old`, and copy the replicas' directories. Resume s1, write 4 KiB, and evict it. Stop the host
 agent, put the copies back on all three replicas, and start the agent, as after a power loss of the site. Wait up to
-10 s for an alarm, and read s1. Then take a backup and restore it, as docs/operations.md says under "Epoch alarms".
-Expected: an alarm is raised, the read returns no stale data, and after the restore s1 has its last saved write.
+10 s for a recovery to begin, and read s1. Wait for its end, and accept the rollback.
+Expected: a recovery begins, the read returns no stale data, and in the end s1 has its last saved write.
 With --control the agent keeps running.
 """
 
@@ -18,15 +18,10 @@ from harness.leads_support import IS_CONTROL, stop_agent
 from harness.recovery_support import (
     HostSupervisor,
     copy_directories,
-    restore_backup,
+    has_recovery_begun,
     roll_back_directories,
-    write_backup,
+    wait_for_log_recovery,
 )
-
-
-def has_alarm(cluster):
-    metrics = cluster.get_metrics(cluster.get_leader())
-    return any(metrics.get(name) for name in ("sandplane_log_is_lost", "sandplane_epoch_alarms"))
 
 
 def check_restarted_agents():
@@ -43,16 +38,18 @@ def check_restarted_agents():
     roll_back_directories(cluster)
     supervisor.excluded.clear()
 
-    is_detected = bool(wait_until(lambda: has_alarm(cluster), 10, 0.5))
-    check_that(is_detected, "an alarm is raised")
+    is_detected = bool(wait_until(lambda: has_recovery_begun(cluster), 10, 0.5))
+    check_that(is_detected, "a recovery begins")
     response = cluster.read_disk("s1", len(data), timeout=10)
     check_that(response.status != 200 or response.body == data, "the read returns no stale data", response)
-    restore_backup(cluster, write_backup(cluster))
+    wait_for_log_recovery(cluster)
     cluster.wait_for_state("s1", ["idle", "dead"], 10)
     print(f"resume with allow_rollback: {cluster.accept_rollback('s1').status}")
     recovered = cluster.read_disk("s1", len(data), timeout=10)
-    is_recovered = check_that(recovered.body == data, "s1 has its last saved write after the restore", recovered.status)
-    return f"alarm: {is_detected}; read {response.status} {response.body[:3]!r}; recovered: {is_recovered}"
+    is_recovered = check_that(
+        recovered.body == data, "s1 has its last saved write after the recovery", recovered.status
+    )
+    return f"detected: {is_detected}; read {response.status} {response.body[:3]!r}; recovered: {is_recovered}"
 
 
 run_case(check_restarted_agents)

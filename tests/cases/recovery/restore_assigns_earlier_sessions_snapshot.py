@@ -4,6 +4,7 @@
 Steps: take backup A. Create s1 on host-1, write `earlier`, and evict it while host-1 is cut off from the store. Cut it
 off from the replicas too, and restore A, so s1 does not exist. Create s1 again on host-2, and write `later`. Let
 host-1 reach the store, so its upload ends. Take backup B, which has the new s1. Kill host-2 with its VM, and restore B.
+The archived log is deleted before each restore, which therefore searches the store.
 Expected: the new s1 was never saved, so it is `dead`. It must not return `earlier`.
 With --control host-1's upload never ends.
 """
@@ -15,7 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
 from harness.leads_support import IS_CONTROL
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 
 def check_earlier_snapshot():
@@ -29,6 +30,7 @@ def check_earlier_snapshot():
     time.sleep(1)
     for proxy in host.proxies:
         proxy.is_blocked = True
+    delete_archive(cluster)
     restore_backup(cluster, backup_path, excluded_hosts=["host-1"])
     with cluster.exclude_host("host-3"):
         cluster.create_session("s1", b"later", metadata={"user": "second"})
@@ -38,6 +40,7 @@ def check_earlier_snapshot():
     backup_path = write_backup(cluster, "b.bin")
     supervisor.excluded.add("host-2")
     cluster.hosts["host-2"].crash_host()
+    delete_archive(cluster)
     restore_backup(cluster, backup_path, excluded_hosts=["host-1", "host-2"])
 
     session = cluster.get_session("s1")

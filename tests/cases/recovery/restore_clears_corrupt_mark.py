@@ -4,6 +4,7 @@
 Steps: save 32 MiB, resume on host-1, and let it load all pages. Kill the replicas during a checkpoint's upload, and
 the agent after it. Damage one page of the saved snapshot, verify the session, take a backup and restore it. Accept the
 rollback, and start the agent again.
+The archived log is deleted before each restore, which therefore searches the store.
 Expected: the rollback is refused, as before the restore, and the VM on host-1 returns the saved data.
 With --late the checkpoint follows the backup, and its manifest is missing until the restored session is verified.
 With --control no page is damaged, and the rollback succeeds.
@@ -19,7 +20,7 @@ from harness import MIB, SHORT_LEASE_FLAGS, check_equal, check_that, run_case, s
 from harness.clients_support import S3Cluster
 from harness.data_support import IS_CONTROL, describe_session, find_pack, invert_bytes
 from harness.leads_support import start_agent, stop_agent
-from harness.recovery_support import HostSupervisor, restore_backup, wait_for_recovery, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, wait_for_recovery, write_backup
 
 
 def list_manifests(cluster):
@@ -48,7 +49,9 @@ def restore_with_unrecorded_capture(cluster, supervisor, data):
         node.start_process()
     wait_for_recovery(cluster)
     damage_and_verify(cluster, data)
-    restore_backup(cluster, write_backup(cluster), excluded_hosts=["host-1"])
+    backup_path = write_backup(cluster)
+    delete_archive(cluster)
+    restore_backup(cluster, backup_path, excluded_hosts=["host-1"])
 
 
 def restore_with_missing_manifest(cluster, supervisor, data):
@@ -58,6 +61,7 @@ def restore_with_missing_manifest(cluster, supervisor, data):
     [key] = list_manifests(cluster) - manifests
     manifest = cluster.call_s3("GET", key).body
     cluster.call_s3("DELETE", key)
+    delete_archive(cluster)
     restore_backup(cluster, backup_path, excluded_hosts=["host-1"])
     damage_and_verify(cluster, data)
     cluster.call_s3("PUT", key, body=manifest)

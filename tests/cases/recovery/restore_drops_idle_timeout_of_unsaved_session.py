@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A restore must keep the idle timeout of a session that only its VM shows.
+"""A restore must keep the idle timeout of a session that has no snapshot.
 
-Steps: take a backup. Create s1, and set its idle timeout to one day. Restore the backup, and accept the rollback.
+Steps: take a backup. Create s1, and set its idle timeout to one day. Once that is archived, restore the backup.
 Expected: `idle_timeout_seconds` is 86400.
 With --control s1 is checkpointed after the change.
 """
@@ -13,7 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, run_case
 from harness.leads_support import IS_CONTROL
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, restore_backup, wait_for_archive, write_backup
 
 TIMEOUT_SECONDS = 86400
 
@@ -27,11 +27,9 @@ def check_unsaved_idle_timeout():
     if IS_CONTROL:
         cluster.checkpoint_session("s1")
     HostSupervisor(cluster)
+    wait_for_archive(cluster)
     restore_backup(cluster, backup_path)
-    assert cluster.wait_for_state("s1", ["idle"]), f"s1 is not idle: {cluster.get_session('s1')}"
-    response = cluster.accept_rollback("s1")
-    assert response.status == 200, f"rollback: {response}"
-    restored_seconds = response.json.get("idle_timeout_seconds")
+    restored_seconds = cluster.resume_session("s1").get("idle_timeout_seconds")
     check_equal(restored_seconds, TIMEOUT_SECONDS, "idle_timeout_seconds after the restore")
     return f"idle_timeout_seconds={restored_seconds}"
 

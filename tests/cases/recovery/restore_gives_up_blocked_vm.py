@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """After a restore, a resume must not give up a surviving VM that its `ready` host has found but cannot freeze yet.
 
-Steps: checkpoint `old`, write `new`, and take a backup. Pause the VM's process. Restore the backup as
-docs/operations.md says, and check that every host is `ready`. Resume with `allow_rollback`, as every restored session
-needs, and continue the VM 5 s later.
+Steps: checkpoint `old`, write `new`, and take a backup. Pause the VM's process. Restart the agents, restore
+the backup, and check that every host is `ready`. Resume with `allow_rollback`, and continue the VM 5 s later.
 Expected (operations.md: a restore recovers "every write that reached the store or a surviving VM"): the resume waits or
 is refused, and the session then has `new`.
 Options: --full-disk uses a lazy Linux guest that is blocked on a full host disk, and frees the space instead.
@@ -29,7 +28,7 @@ from harness import (
 )
 from harness.data_support import fill_disk
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, restore_backup, stop_witnesses, write_backup
 
 OPTIONS = {"coordinator_flags": SHORT_LEASE_FLAGS, "host_flags": f"{NO_CHECKPOINT_FLAGS} --cache-size 0B"}
 
@@ -69,6 +68,7 @@ def check_blocked_vm():
     backup_path = write_backup(cluster)
     if "--control" in sys.argv:
         end_fault()
+    stop_witnesses(cluster)
     restore_backup(cluster, backup_path)
     time.sleep(3)
     print("hosts:", [(host["state"], host["vm_count"]) for host in cluster.call_api("GET", "hosts").json["hosts"]])

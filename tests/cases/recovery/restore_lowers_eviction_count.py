@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore must not lower Sandplane-Eviction-Count (operations.md: counters jump above all earlier values).
 
-Steps: take a backup. Evict and resume a session three times. Restore the backup, accept the rollback and evict the
+Steps: take a backup. Evict and resume a session three times. Restore the backup, and evict the
 session. Send a late duplicate of the last resume from before the restore, which has Sandplane-Eviction-Count: 3.
 Expected: 409, and the session stays idle.
 Options: --control takes the backup after the three evictions.
@@ -29,8 +29,6 @@ def check_eviction_count():
         cluster.evict_session("s")
         assert send_resume(cluster, count).status == 200, f"the resume with count={count} failed"
     restore_backup(cluster, write_backup(cluster, "later.bin") if "--control" in sys.argv else backup_path)
-    assert cluster.wait_for_state("s", ["idle"]), "the adopted VM is not saved after 60 s"
-    assert cluster.accept_rollback("s").status == 200, "the resume with allow_rollback failed"
     cluster.evict_session("s")
     response = send_resume(cluster, 3)
     result = (response.status, cluster.get_session("s")["state"])

@@ -2,6 +2,7 @@
 """A restore must neither count a guest's reboot twice nor lower `reboot_count`. Needs root.
 
 Steps: create two Linux sessions. Reboot `twice` and take a backup. Reboot `lowered` and evict it. Restore the backup.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: `twice` has a reboot_count of 1, and `lowered` of at least 1, unless the restore raises both counts far above
 all earlier values, as it does for rollback_count.
 With --control both are rebooted and evicted before the backup.
@@ -14,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import SHORT_LEASE_FLAGS, QemuCluster, capture_result, check_that, run_case, wait_until
 from harness.leads_support import IS_CONTROL
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 
 def reboot_guest(cluster, sandbox):
@@ -34,6 +35,7 @@ def check_reboot_counts():
     if IS_CONTROL:
         cluster.evict_session(twice.sandbox_id)
         backup_path = write_backup(cluster)
+    delete_archive(cluster)
     restore_backup(cluster, backup_path)
     assert cluster.wait_for_state(twice.sandbox_id, ["idle"], 90), "the adopted VM is not saved after 90 s"
     counts = [cluster.get_session(sandbox.sandbox_id)["reboot_count"] for sandbox in (twice, lowered)]

@@ -3,6 +3,7 @@
 
 Steps: evict s1, remove its pack, and restore a backup. No host is ever away. Read the session, put the pack back, and
 resume it with allow_rollback.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: `dead_reason` is `snapshot_corrupt`, and the resume returns the data (api.md, Damaged snapshots).
 With --control a verification finds the damage, and no backup is restored.
 """
@@ -15,7 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, check_equal, run_case, wait_until
 from harness.clients_support import S3Cluster
 from harness.leads_support import IS_CONTROL
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 
 def check_dead_reason():
@@ -29,7 +30,9 @@ def check_dead_reason():
     if IS_CONTROL:
         cluster.verify_fleet()
     else:
-        restore_backup(cluster, write_backup(cluster))
+        backup_path = write_backup(cluster)
+        delete_archive(cluster)
+        restore_backup(cluster, backup_path)
     assert cluster.wait_for_state("s1", ["dead"], 20), f"s1 is not dead: {cluster.get_session('s1')}"
     print(f"the resume with the damage: {cluster.accept_rollback('s1')}")
     dead_reason = cluster.get_session("s1")["dead_reason"]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A VM that the acceptance of an older VM gave up must not return, even if no hint or manifest followed.
 
-Steps and expected result: those of second_restore_prefers_abandoned_vm.py with --no-hint and --unsaved.
+Steps and expected result: those of second_restore_prefers_abandoned_vm.py with --no-puts and --unsaved.
 With --control the replicas can store their hint.
 """
 
@@ -9,5 +9,5 @@ import runpy
 import sys
 from pathlib import Path
 
-sys.argv[1:] = ["--unsaved"] if "--control" in sys.argv else ["--unsaved", "--no-hint"]
+sys.argv[1:] = ["--unsaved"] if "--control" in sys.argv else ["--unsaved", "--no-puts"]
 runpy.run_path(str(Path(__file__).with_name("second_restore_prefers_abandoned_vm.py")))

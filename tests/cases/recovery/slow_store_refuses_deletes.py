@@ -3,6 +3,7 @@
 
 Steps: restore a backup with two idle sessions, and set the store's get_latency to 6 s (--latency DURATION). Delete one
 session, accept the rollback of the other, and create a third. Each request is sent up to three times.
+The agents restart before the restore, so that it requires rollbacks.
 Expected: all succeed, and the deleted session's objects are collected. With --control the latency is 3 s.
 """
 
@@ -13,7 +14,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import Cluster, check_equal, run_case, start_task, wait_until
 from harness.cluster import SHORT_LEASE_FLAGS
 from harness.operator_support import IS_CONTROL
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, restore_backup, stop_witnesses, write_backup
 
 LATENCY = sys.argv[sys.argv.index("--latency") + 1] if "--latency" in sys.argv else "3s" if IS_CONTROL else "6s"
 
@@ -23,8 +24,9 @@ def check_requests():
     for session_id in ("deleted", "recovered"):
         cluster.create_idle_session(session_id, b"data")
     HostSupervisor(cluster)
-    restore_backup(cluster, write_backup(cluster))
-    # The first create after a restore also confirms the store.
+    backup_path = write_backup(cluster)
+    stop_witnesses(cluster)
+    restore_backup(cluster, backup_path)
     cluster.create_session("first")
     cluster.set_store_profile(get_latency=LATENCY)
 

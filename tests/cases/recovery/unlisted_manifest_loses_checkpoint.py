@@ -5,6 +5,7 @@ Steps: evict s1 with `old`, and take a backup. Resume s1, write 4 KiB, and check
 snapshot in the store. Kill the host with its VM, and restore the backup, while a proxy removes the newer manifest from
 the coordinators' listings. End the fault once the replicas are ready. Run `fleet verify`, resume s1 with
 allow_rollback, which every restored session needs, and evict it. No object is damaged.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: s1 has the checkpoint's data, and that data is still in the store.
 With --control the listings are complete.
 """
@@ -18,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
 from harness.clients_support import HttpProxy
 from harness.leads_support import IS_CONTROL, is_stored, resume_with_rollback
-from harness.recovery_support import HostSupervisor, restore_backup, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
 
 def check_unlisted_manifest():
@@ -45,6 +46,7 @@ def check_unlisted_manifest():
     proxy = HttpProxy(cluster.store.port, omit_manifest)
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", proxy.url)
+    delete_archive(cluster)
     restore_backup(cluster, backup_path, excluded_hosts=["host-1"])
     fault["is_active"] = False
     assert IS_CONTROL or fault["count"], "no listing contained the checkpoint's manifest"

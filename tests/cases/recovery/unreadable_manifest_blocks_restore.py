@@ -4,6 +4,7 @@
 Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespace.
 Steps: save s1 and s2, and take a backup. Invert 16 bytes of s1's manifest in MinIO's file, so that MinIO's own
 checksum fails and it cuts each response. Restore the backup, and wait 100 s.
+The archived log is deleted before the restore, which therefore searches the store.
 Expected: the recovery ends, and s2 resumes. operations.md says that a session whose newest manifest is unreadable
 is `dead`. Once the manifest is repaired, s1 resumes with its data.
 With --control the manifest is not damaged.
@@ -16,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, check_equal, check_that, enter_network_namespace, run_case, wait_until
 from harness.clients_support import MinioCluster
 from harness.data_support import IS_CONTROL, invert_bytes
-from harness.recovery_support import HostSupervisor, start_restore, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, write_backup
 
 
 def check_restore():
@@ -29,6 +30,7 @@ def check_restore():
     path = next(cluster.store.data_directory.glob("**/s1/*/*.manifest/xl.meta"))
     if not IS_CONTROL:
         invert_bytes(path, path.stat().st_size - 30)
+    delete_archive(cluster)
     start_restore(cluster, backup_path)
     if not check_that(cluster.coordinators[0].wait_until_ready(100), "the recovery ends within 100 s"):
         print(cluster.get_leader().log_path.read_text().splitlines()[-1])
