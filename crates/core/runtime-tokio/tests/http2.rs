@@ -17,7 +17,7 @@ use sandplane_runtime::{ConnectionFailure, Request};
 use sandplane_runtime_tokio::{
     Http2Options, ServerCertificate, ServerOptions, bind_listener, serve_with_options,
 };
-use tokio::net::TcpStream;
+use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -25,6 +25,7 @@ use tokio::time::timeout;
 /// It only ends a test that hangs.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
+const STREAM_WINDOW_BYTES: u32 = 64 << 10;
 
 /// Starts a server of `router`, and returns a client with the task of its connection.
 async fn connect_client(router: Router) -> (SendRequest<Body>, JoinHandle<hyper::Result<()>>) {
@@ -38,7 +39,10 @@ async fn connect_client(router: Router) -> (SendRequest<Body>, JoinHandle<hyper:
         ..Default::default()
     };
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    // The end of a response is then still in the server's socket when the server has written it.
+    socket.set_recv_buffer_size(4096).unwrap();
+    let stream = socket.connect(listener.local_addr().unwrap()).await.unwrap();
     tokio::spawn(serve_with_options(listener, router, options, std::future::pending()));
 
     let mut roots = rustls::RootCertStore::empty();
@@ -49,8 +53,9 @@ async fn connect_client(router: Router) -> (SendRequest<Body>, JoinHandle<hyper:
     config.alpn_protocols = vec![b"h2".to_vec()];
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
-    let handshake = Builder::new(TokioExecutor::new()).handshake(TokioIo::new(stream)).await;
-    let (sender, connection) = handshake.unwrap();
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.initial_stream_window_size(STREAM_WINDOW_BYTES);
+    let (sender, connection) = builder.handshake(TokioIo::new(stream)).await.unwrap();
     (sender, tokio::spawn(connection))
 }
 
@@ -155,4 +160,17 @@ async fn connection_takes_no_request_once_unread_responses_could_fill_its_window
         assert!(!bodies.recv().await.unwrap().0.is_closed());
     }
     send_request("/ok").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn last_response_of_a_closing_connection_survives_a_late_window_update() {
+    const BODY_BYTES: usize = 4 * STREAM_WINDOW_BYTES as usize;
+    let router = Router::new().route("/", get(async || vec![0_u8; BODY_BYTES]));
+    let (mut client, _) = connect_client(router).await;
+    let request = || http::Request::get("https://localhost/").header("unread", 1);
+    let responses = [(); 2].map(|()| client.send_request(request().body(Body::empty()).unwrap()));
+    for response in responses {
+        let body = response.await.unwrap().collect().await.unwrap();
+        assert_eq!(body.to_bytes().len(), BODY_BYTES);
+    }
 }
