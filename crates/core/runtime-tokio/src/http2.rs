@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ type BodyPart = Option<Result<Frame<Bytes>, axum::Error>>;
 /// Serves `stream` until it ends, or until it is idle after `close_signal` or for `client_timeout`.
 /// `record_error` is called before the bodies of the open responses are dropped.
 pub(crate) async fn serve_connection<F>(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
     handle_request: impl Fn(http::Request<Incoming>) -> F,
     options: Http2Options,
     client_timeout: Duration,
@@ -84,20 +84,20 @@ where
             response.await.map(|response| response.map(replace_body))
         }
     });
-    let connection = http2::Builder::new(TokioExecutor::new())
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    builder
         .max_concurrent_streams(MAX_STREAM_COUNT)
         .max_header_list_size(MAX_HEADER_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         // An upload that its guest does not read must not block the other streams.
-        .initial_connection_window_size(MAX_STREAM_COUNT * STREAM_WINDOW_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
-    let (mut connection, mut relays) =
-        (pin!(connection), FuturesUnordered::<BoxFuture<'_, usize>>::new());
+        .initial_connection_window_size(MAX_STREAM_COUNT * STREAM_WINDOW_BYTES);
+    let mut connection = Box::pin(builder.serve_connection(TokioIo::new(&mut stream), service));
+    let mut relays = FuturesUnordered::<BoxFuture<'_, usize>>::new();
     let (mut idle_timeout, mut max_unread_bytes, mut is_closing) = (client_timeout, 0, false);
     loop {
         let must_close = tokio::select! {
             biased;
-            result = &mut connection => return result.map_err(io::Error::other).inspect_err(record_error),
+            result = &mut connection => break result.map_err(io::Error::other).inspect_err(record_error)?,
             Some(unused_bytes) = relays.next() => {
                 max_unread_bytes -= unused_bytes;
                 false
@@ -123,6 +123,12 @@ where
             (idle_timeout, is_closing) = (client_timeout, true);
         }
     }
+    drop((connection, relays));
+    // A closed socket answers the client's next WINDOW_UPDATE with a reset, which discards the end of
+    // the last response. So the client closes first.
+    let mut sink = tokio::io::sink();
+    tokio::time::timeout(client_timeout, tokio::io::copy(&mut stream, &mut sink)).await.ok();
+    Ok(())
 }
 
 /// Gives `request` the headers that it would have in HTTP/1.1, which every later hop uses.

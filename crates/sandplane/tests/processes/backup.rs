@@ -145,7 +145,7 @@ async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until
     rolled_back.write(Device::Disk, 0, 100).await;
 
     cluster.pause_node(silent_host.as_str()).unwrap();
-    replace_replicas(&cluster, "restore-cluster", cluster_id.as_str()).await;
+    replace_replicas(&cluster, "restore_cluster", cluster_id.as_str()).await;
     wait_until("`fleet status` names the silent host", async || {
         let output = cluster.run_cli("fleet status --json").stdout;
         String::from_utf8_lossy(&output).contains(&format!("{silent_host} (incarnation 1)"))

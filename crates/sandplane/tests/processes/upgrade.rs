@@ -270,7 +270,7 @@ async fn check_backup(release: &str) {
         options.timeouts.suspect_timeout = 4 * SECOND;
         options.timeouts.lease_duration = 8 * SECOND;
         require_recorded_objects(options);
-        options.coordinator_settings.insert("restore-without-archive".into(), true.into());
+        options.coordinator_settings.insert("restore_without_archive".into(), true.into());
         options.coordinator_settings.insert("restore".into(), backup.to_str().unwrap().into());
     })
     .await;
