@@ -37,3 +37,7 @@ Reading one of them stalled until the others were disconnected; a new command wa
 the extra streams would fail ordinary concurrent calls. Any HTTP/2 server has this limit with that client, and the SDK's default is HTTP/2.
 
 **Tests:** `cargo test --test http2`, and the cases `e2b/open_streams_block_client` and `e2b/http2_streams_are_independent`.
+
+**A reset at the end of a closing connection.** The case failed once with `connection reset`. After its GOAWAY the server closed the socket as soon as it had
+written the last response. The client's next WINDOW_UPDATE then got a TCP reset, which discards what the server's kernel still holds. With a
+receive buffer of 4 KiB a Rust test failed in both of two runs. The server now reads until the client closes, for at most the client timeout.

@@ -16,6 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, run_case
 from harness.clients_support import HttpProxy
 from harness.known_support import ACCESS_DENIED
+from harness.move_support import change_store_address
 from harness.operator_support import IS_CONTROL
 from harness.recovery_support import HostSupervisor, delete_archive, restore_backup, write_backup
 
@@ -27,11 +28,7 @@ def deny_batch_deletes(head, _body, forward):
 def check_rollback():
     cluster = Cluster(1, "--suspect-timeout 5s --lease-duration 12s")
     proxy = HttpProxy(cluster.store.port, deny_batch_deletes)
-    for node in cluster.coordinators:
-        node.stop_process()
-        node.set_flag("--s3-endpoint", proxy.url)
-        node.start_process()
-        assert node.wait_until_ready(), f"{node.name} is not ready"
+    change_store_address(cluster, proxy.url)
     session = cluster.create_session("large", memory_bytes=MIB, disk_bytes=MIB)
     for index in range(50 if IS_CONTROL else 520):
         cluster.write_disk(session, b"%4d" % index)

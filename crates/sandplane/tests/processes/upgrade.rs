@@ -118,13 +118,19 @@ async fn upgraded_host_with_a_starting_vm_waits_for_a_slow_store() {
     assert_ne!(cluster.await.client.get_cluster().await.unwrap().store_id, None);
 }
 
-/// Starts the present build on the files of `stage`. No timer changes its state.
+/// Starts the present build on the files of `stage`. No lease expires, and without hosts no timer fires.
 async fn open_stage(release: &str, stage: &str, host_count: u16) -> (TestCluster, Expected) {
     let (directory, expected) = extract_stage(release, stage);
+    if host_count == 0 {
+        // The launcher then commits no timeline for the store's new port, which would wait for the hosts.
+        fs::create_dir_all(directory.path().join("secrets")).unwrap();
+        fs::write(directory.path().join("secrets/external-s3-secret-key"), "").unwrap();
+    }
     let cluster = TestCluster::start_in(directory, |options| {
         require_recorded_objects(options);
         options.host_count = host_count;
-        options.timeouts.suspect_timeout = DAY;
+        // The replicas ask the hosts at their former ports for this long, and commit nothing meanwhile.
+        options.timeouts.suspect_timeout = if host_count == 0 { DAY } else { 4 * SECOND };
         options.timeouts.lease_duration = DAY;
         options.timeouts.host_lost_timeout = DAY;
     });
