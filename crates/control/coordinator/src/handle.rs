@@ -13,14 +13,15 @@ use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 
-use crate::CoordinatorConfig;
 use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
 use crate::log_comparison::LogComparison;
 use crate::state_machine::ReplicatedState;
+use crate::{CoordinatorConfig, STORE_TIMEOUT};
 
-/// A request's wait for the archived log fails after this long without a new segment.
-pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request's wait for the archived log fails after this long without a new segment. A segment
+/// takes two store requests in sequence: its PUT, and the GET that shows it to be retained.
+pub(crate) const ARCHIVE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
 /// The same for work that must complete on a slow store too. Its repeat would wait for a new entry.
 const SLOW_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -74,8 +74,8 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
         problems.push(Problem::error(
             "archive_lagging",
             format!(
-                "the log has not been archived for {} s, so saves, creates and deletes wait; the \
-                 leader's log gives the cause",
+                "the log has not been archived to the object store for {} s, so saves, creates and \
+                 deletes wait; the leader's log gives the cause",
                 lag_millis / 1000
             ),
         ));
