@@ -27,7 +27,7 @@ use crate::keys::KeySpace;
 pub use crate::keys::format_archive_prefix;
 pub use crate::reader::Replay;
 pub use crate::segment::ArchiveEnd;
-pub use crate::writer::{NewSegment, SegmentContents};
+pub use crate::writer::{NewSegment, SegmentContents, UncheckedSegment};
 
 /// An operation on the archive has failed.
 #[derive(Debug, thiserror::Error)]

@@ -32,6 +32,15 @@ pub struct NewSegment {
     pub is_sealed: bool,
 }
 
+/// A stored segment that may be in a trimmed range, until [`Archive::check_retained`] has passed.
+#[derive(Clone, Copy, Debug)]
+pub struct UncheckedSegment {
+    /// The stored segment, which another writer may have created.
+    pub end: ArchiveEnd,
+    /// The predecessor, if the caller's segment only added commands to it.
+    previous: Option<ArchiveEnd>,
+}
+
 /// Returns a segment of `timeline` that follows `previous` and changes nothing.
 fn create_opening(previous: Option<&ArchiveEnd>, timeline: TimelineId) -> Segment {
     let (sequence, term, index, bases) = previous
@@ -62,15 +71,25 @@ impl Archive {
         previous: Option<&ArchiveEnd>,
         new: NewSegment,
     ) -> Result<ArchiveEnd, ArchiveError> {
+        self.check_retained(self.append_unchecked(previous, new).await?).await
+    }
+
+    /// The first half of [`Self::append`]. The next segment can be created during the second half, but
+    /// segments must be checked in order.
+    pub async fn append_unchecked(
+        &self,
+        previous: Option<&ArchiveEnd>,
+        new: NewSegment,
+    ) -> Result<UncheckedSegment, ArchiveError> {
         let mut segment = create_opening(previous, new.timeline);
         let (kind, commands, base) = match new.contents {
             SegmentContents::Commands(commands, base) => (SegmentKind::Commands, commands, base),
             SegmentContents::Base(base) => (SegmentKind::Base, Vec::new(), Some(base)),
         };
         let last_entry = commands.last().map(|last| (last.index, last.term));
+        // Other segments can have passed a base while it was stored.
         if let Some(last_entry) = last_entry.max(base.map(|base| (base.index, base.term)))
- // Other segments can have passed a base while it was stored.
- && (kind == SegmentKind::Base || last_entry.0 > segment.position.index)
+            && (kind == SegmentKind::Base || last_entry.0 > segment.position.index)
         {
             (segment.position.index, segment.term) = last_entry;
         }
@@ -91,7 +110,8 @@ impl Archive {
         previous: Option<&ArchiveEnd>,
         timeline: TimelineId,
     ) -> Result<ArchiveEnd, ArchiveError> {
-        let end = self.create_segment(previous, &create_opening(previous, timeline)).await?;
+        let opening = self.create_segment(previous, &create_opening(previous, timeline)).await?;
+        let end = self.check_retained(opening).await?;
         if end.position.timeline != timeline {
             return Err(ArchiveError::Conflict);
         }
@@ -137,7 +157,7 @@ impl Archive {
         &self,
         previous: Option<&ArchiveEnd>,
         segment: &Segment,
-    ) -> Result<ArchiveEnd, ArchiveError> {
+    ) -> Result<UncheckedSegment, ArchiveError> {
         let (sequence, (mut end, bytes)) = (segment.position.sequence, segment.encode());
         let may_create = self.probe_condition().await? || {
             let key = self.keys.format_copy_key(sequence, end.hash);
@@ -150,15 +170,23 @@ impl Archive {
             end = self.read_segment(sequence).await?.ok_or(ArchiveError::Conflict)?.0;
             check_chain(previous, &end)?;
         }
-        // A create also succeeds for a key that was trimmed while this writer was paused.
+        let previous = previous.copied().filter(|_| segment.header.kind == SegmentKind::Commands);
+        Ok(UncheckedSegment { end, previous })
+    }
+
+    /// Fails with [`ArchiveError::Conflict`] if the key of `segment` was trimmed while its writer was
+    /// paused, since the create then succeeds too.
+    pub async fn check_retained(
+        &self,
+        segment: UncheckedSegment,
+    ) -> Result<ArchiveEnd, ArchiveError> {
+        let UncheckedSegment { end, previous } = segment;
         let is_retained = match previous {
-            Some(previous) if segment.header.kind == SegmentKind::Commands => {
-                self.has_base(previous).await?
-            }
-            _ => self
+            Some(previous) => self.has_base(&previous).await?,
+            None => self
                 .find_end()
                 .await?
-                .is_some_and(|last| last.get_first_retained_sequence() <= sequence),
+                .is_some_and(|last| last.get_first_retained_sequence() <= end.position.sequence),
         };
         if !is_retained {
             record_coverage("archive_segment_not_retained");

@@ -1,6 +1,6 @@
 //! Appending one segment, and comparing what the store has with the log.
 
-use sandplane_archive::{ArchiveEnd, ArchiveError, NewSegment, SegmentContents};
+use sandplane_archive::{ArchiveEnd, ArchiveError, NewSegment, SegmentContents, UncheckedSegment};
 use sandplane_consensus::ReplicaError;
 use sandplane_lifecycle::{ClusterState, LogIndex, TimelineId};
 use sandplane_runtime::StoreError;
@@ -38,6 +38,13 @@ pub(super) enum WriteError {
 pub(super) struct Cursor {
     /// A known end that the store no longer has intact. While it is the latest, only a base can continue.
     invalid_end: Option<ArchiveEnd>,
+}
+
+/// The result of a create.
+struct Appended {
+    segment: UncheckedSegment,
+    /// Whether the stored segment ends like the one that this replica has sent.
+    is_own: bool,
 }
 
 impl Archiver<'_> {
@@ -98,16 +105,36 @@ impl Archiver<'_> {
         if end.is_some_and(|end| end.position.timeline < timeline) {
             end = Some(self.archive.open_timeline(end.as_ref(), timeline).await?);
         }
-        self.append_base(timeline, end.as_ref()).await
+        match self.create_base_segment(timeline, end.as_ref()).await? {
+            Some(appended) => self.confirm_segment(timeline, appended).await,
+            None => Ok(()),
+        }
     }
 
+    /// Appends segments until no command waits. The leader creates each while it checks the previous one.
     async fn append_commands(&self, end: &ArchiveEnd) -> Result<(), WriteError> {
+        let timeline = end.position.timeline;
+        let mut pending = self.create_successor(end).await?;
+        while let Some(appended) = pending {
+            let end = appended.segment.end;
+            let continues = appended.is_own && !end.is_sealed() && self.cluster.is_leader();
+            let create_next =
+                async { if continues { self.create_successor(&end).await } else { Ok(None) } };
+            let confirm = self.confirm_segment(timeline, appended);
+            let (confirmation, next) = futures::join!(confirm, create_next);
+            pending = confirmation.and(next)?;
+        }
+        Ok(())
+    }
+
+    /// Creates the segment after `end`, unless it would be empty.
+    async fn create_successor(&self, end: &ArchiveEnd) -> Result<Option<Appended>, WriteError> {
         let (timeline, pending_base) = (end.position.timeline, self.pending_base.get());
         let Some(commands) =
             self.cluster.replica.read_commands_after(end.position.index, MAX_SEGMENT_BYTES)
         else {
             record_coverage("archive_base_replaces_compacted_log");
-            return self.append_base(timeline, Some(end)).await;
+            return self.create_base_segment(timeline, Some(end)).await;
         };
         let is_complete =
             commands.iter().map(|entry| entry.command.len()).sum::<usize>() < MAX_SEGMENT_BYTES;
@@ -128,35 +155,40 @@ impl Archiver<'_> {
             .max(base.map(|base| base.index.max(end.position.index)))
         {
             Some(index) => {
-                self.append(timeline, Some(end), index, SegmentContents::Commands(commands, base))
-                    .await
+                self.create_segment(
+                    timeline,
+                    Some(end),
+                    index,
+                    SegmentContents::Commands(commands, base),
+                )
+                .await
             }
-            None => Ok(()),
+            None => Ok(None),
         }
     }
 
-    async fn append_base(
+    async fn create_base_segment(
         &self,
         timeline: TimelineId,
         end: Option<&ArchiveEnd>,
-    ) -> Result<(), WriteError> {
+    ) -> Result<Option<Appended>, WriteError> {
         let base = self.write_base(end).await?;
-        self.append(timeline, end, base.index, SegmentContents::Base(base)).await
+        self.create_segment(timeline, end, base.index, SegmentContents::Base(base)).await
     }
 
-    /// Appends `contents`, which end at `index`.
-    async fn append(
+    /// Stores `contents`, which end at `index`, unless `timeline` has been replaced.
+    async fn create_segment(
         &self,
         timeline: TimelineId,
         end: Option<&ArchiveEnd>,
         index: LogIndex,
         contents: SegmentContents,
-    ) -> Result<(), WriteError> {
+    ) -> Result<Option<Appended>, WriteError> {
         // This state is at least as new as `contents`.
         let (current_timeline, seal_index) =
             self.cluster.read(|state| (state.get_archived_timeline(), state.get_seal_index()));
         if current_timeline != Some(timeline) {
-            return Ok(());
+            return Ok(None);
         }
         let own_base = match contents {
             SegmentContents::Base(base) => Some(base),
@@ -169,13 +201,22 @@ impl Archiver<'_> {
             last_command_id,
             is_sealed: seal_index.is_some_and(|seal_index| seal_index <= index),
         };
-        let stored_end = self.archive.append(end, segment).await?;
+        let segment = self.archive.append_unchecked(end, segment).await?;
+        let stored_end = segment.end;
         // The log may have been compacted meanwhile.
         let is_own = (own_base.is_some() && own_base == stored_end.get_newest_base())
             || (last_command_id.is_some() && last_command_id == stored_end.get_last_command_id());
-        if (is_own && stored_end.position.timeline == timeline)
-            || self.is_log_prefix(timeline, &stored_end).await?
-        {
+        Ok(Some(Appended { segment, is_own: is_own && stored_end.position.timeline == timeline }))
+    }
+
+    /// Counts the segment as archived, if it is retained and matches the log.
+    async fn confirm_segment(
+        &self,
+        timeline: TimelineId,
+        appended: Appended,
+    ) -> Result<(), WriteError> {
+        let stored_end = self.archive.check_retained(appended.segment).await?;
+        if appended.is_own || self.is_log_prefix(timeline, &stored_end).await? {
             self.announce_end(stored_end);
             return Ok(());
         }
