@@ -17,8 +17,21 @@ use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 /// Covers the PUT of a challenge, and then a peer's GET.
 const CHALLENGE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
+
+/// Writes the tombstone for the reply to a delete, which is archived if the cluster has an archive.
+///
+/// Only a recovery without the archive needs the tombstone, and the collector writes it before it removes
+/// any object or the record. So a slow store does not add its three requests to the archive's.
+pub(crate) async fn write_tombstone_for_reply(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let write = write_tombstone(node, id);
+    if node.read(ClusterState::get_archived_timeline).is_none() {
+        return write.await;
+    }
+    node.runtime.timeout(MAX_REPLY_DELAY, write).await.unwrap_or(Ok(()))
+}
 
 /// Writes the tombstone of `id`, whose delete is committed, once that is archived (R29).
 pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), ApiError> {

@@ -27,7 +27,7 @@ use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
-use crate::tombstones::{has_tombstone, write_tombstone};
+use crate::tombstones::{has_tombstone, write_tombstone_for_reply};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
 const MAX_LOOKUP_COUNT: usize = 3;
@@ -268,6 +268,7 @@ pub(super) async fn delete_session(
         |_, session| (!session.has_answering_retired_vm()).then_some(Ok(())),
     );
     // Neither cancels the other, so that the tombstone is written while the host is away.
-    let (destruction, tombstone) = futures::join!(destruction, write_tombstone(&node, &id));
+    let (destruction, tombstone) =
+        futures::join!(destruction, write_tombstone_for_reply(&node, &id));
     destruction.and(tombstone).map(|()| StatusCode::NO_CONTENT)
 }
