@@ -223,6 +223,7 @@ impl Adapter {
             template: Some(options.template.clone()),
             memory_bytes: options.memory_mebibytes.map(|mebibytes| u64::from(mebibytes) << 20),
             metadata: Some(metadata),
+            max_unsaved_age_seconds: options.parse_max_unsaved_age()?,
             ..CreateSession::new(id.clone())
         };
         match self.client.create_session(&request).await {

@@ -64,6 +64,17 @@ pub(crate) struct CreateOptions {
 }
 
 impl CreateOptions {
+    /// Returns the session's `max_unsaved_age_seconds`, for which the SDKs have no option.
+    pub(crate) fn parse_max_unsaved_age(&self) -> Result<Option<u64>, E2bError> {
+        const KEY: &str = "sandplane.max_unsaved_age_seconds";
+        let Some(value) = self.metadata.get(KEY) else { return Ok(None) };
+        value.parse().map(Some).map_err(|_| {
+            let message =
+                format!("metadata key {KEY:?} is {value:?}, but must be a whole number of seconds");
+            ErrorCode::InvalidRequest.with_message(message).into()
+        })
+    }
+
     /// `cpu_count` is the template's.
     pub(crate) fn validate(&self, cpu_count: u32) -> Result<(), E2bError> {
         if let Some(key) = self.metadata.keys().find(|key| key.starts_with(RESERVED_PREFIX)) {

@@ -8,8 +8,8 @@ use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout, Template,
-    TemplateList,
+    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout,
+    SetMaxUnsavedAge, Template, TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
@@ -154,6 +154,25 @@ impl Client {
         let request = SetIdleTimeout { seconds, generation: Some(generation) };
         self.post_json(format!("/v1/sessions/{id}/idle-timeout"), &request, Latency::Consensus)
             .await
+    }
+
+    /// Sets the `seconds` within which each write of a sandbox in use is saved. 0 turns the bound off,
+    /// and `None` selects the hosts'.
+    pub async fn set_max_unsaved_age(
+        &self,
+        id: &SessionId,
+        seconds: Option<u64>,
+    ) -> Result<Session, ClientError> {
+        let generation = Some(self.get_session(id).await?.max_unsaved_age_generation);
+        let path = format!("/v1/sessions/{id}/max-unsaved-age");
+        match self
+            .post_json(path, &SetMaxUnsavedAge { seconds, generation }, Latency::Consensus)
+            .await
+        {
+            // Another update was applied during this call, which is ordered just before it.
+            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
+            result => result,
+        }
     }
 
     /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.

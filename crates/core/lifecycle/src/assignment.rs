@@ -131,6 +131,9 @@ pub struct Assignment {
     /// Whether the entry that recorded `saved` is not known to be archived.
     #[tag(26)]
     pub is_save_unarchived: bool,
+    /// Replaces the host's `max_unsaved_age`. Zero means no bound.
+    #[tag(28)]
+    pub max_unsaved_age: Option<Duration>,
 }
 
 impl Assignment {

@@ -64,6 +64,12 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub idle_timeout_version: Generation,
+    /// The bound on the age of its unsaved work that replaces the hosts'. 0 means no bound.
+    pub max_unsaved_age_seconds: Option<u64>,
+    /// Rises with every change of that bound.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub max_unsaved_age_generation: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -113,12 +119,23 @@ pub struct CreateSession {
     pub disk_bytes: Option<u64>,
     /// Labels of at most 4,096 bytes in total.
     pub metadata: Option<BTreeMap<String, String>>,
+    /// While the sandbox is in use, each write is saved within this time. At most 365 days, or 0 for no
+    /// bound. Default: the hosts' `--max-unsaved-age`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_unsaved_age_seconds: Option<u64>,
 }
 
 impl CreateSession {
     /// Returns a request for session `id` with every default.
     pub fn new(id: SessionId) -> Self {
-        Self { id, template: None, memory_bytes: None, disk_bytes: None, metadata: None }
+        Self {
+            id,
+            template: None,
+            memory_bytes: None,
+            disk_bytes: None,
+            metadata: None,
+            max_unsaved_age_seconds: None,
+        }
     }
 }
 
@@ -144,6 +161,18 @@ pub struct SetIdleTimeout {
     /// From 1 second to 365 days. Default: the cluster's timeout.
     pub seconds: Option<u64>,
     /// The session's `idle_timeout_generation`, which makes a late duplicate of the request void.
+    /// Default: its value when the request arrives.
+    #[schema(value_type = Option<u64>)]
+    pub generation: Option<Generation>,
+}
+
+/// Body of `POST /v1/sessions/{id}/max-unsaved-age`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetMaxUnsavedAge {
+    /// At most 365 days, or 0 for no bound. Default: the hosts' `--max-unsaved-age`.
+    pub seconds: Option<u64>,
+    /// The session's `max_unsaved_age_generation`, which makes a late duplicate of the request void.
     /// Default: its value when the request arrives.
     #[schema(value_type = Option<u64>)]
     pub generation: Option<Generation>,

@@ -40,6 +40,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         deferred_drain_epoch: None,
         awaits_drain_readiness: false,
         is_rewrite_required: false,
+        max_unsaved_age: None,
         absent_in: None,
         vm_reboot_count: 0,
         rollback_hint: None,

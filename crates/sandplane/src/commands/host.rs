@@ -74,6 +74,11 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_CHECKPOINT_INTERVAL", value_name = "DURATION", value_parser = parse_duration,
         default_value = format_duration(CheckpointPolicy::DEFAULT.interval))]
     checkpoint_interval: Duration,
+    /// Save each write of a sandbox in use within this time, unless its session has its own bound; 0s,
+    /// or a --checkpoint-interval of 0s, for no bound
+    #[arg(long, env = "SANDPLANE_MAX_UNSAVED_AGE", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(CheckpointPolicy::DEFAULT.max_unsaved_age))]
+    max_unsaved_age: Duration,
     /// Maximum number of checkpoints that a drain takes before it freezes a serving VM
     #[arg(long, env = "SANDPLANE_PRECOPY_ROUNDS", value_name = "N",
         default_value_t = CheckpointPolicy::DEFAULT.precopy_rounds)]
@@ -162,6 +167,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         checkpoints: CheckpointPolicy {
             idle_delay: arguments.checkpoint_idle_delay,
             interval: arguments.checkpoint_interval,
+            max_unsaved_age: arguments.max_unsaved_age,
             precopy_rounds: arguments.precopy_rounds,
             precopy_min_bytes: arguments.precopy_min_size,
         },

@@ -18,7 +18,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 use super::history::show_history;
 use super::uploads::show_upload_progress;
 use crate::RequestApplied;
-use crate::arguments::{ConnectionArguments, parse_exact_size, parse_size};
+use crate::arguments::{ConnectionArguments, parse_duration, parse_exact_size, parse_size};
 use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic, write_stdout};
 
 #[derive(Args)]
@@ -49,6 +49,10 @@ enum SessionCommand {
         /// A label; may be repeated
         #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
         metadata: Vec<(String, String)>,
+        /// Save each write within this time while the sandbox is in use; 0s for no bound [default: the
+        /// hosts']
+        #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
+        max_unsaved_age: Option<u64>,
     },
     /// Show a session
     Get {
@@ -90,6 +94,14 @@ enum SessionCommand {
     },
     /// Save a session and keep it running
     Checkpoint(Target),
+    /// Set the time within which each write is saved while the sandbox is in use
+    SetMaxUnsavedAge {
+        /// The session
+        id: SessionId,
+        /// 0s for no bound [default: the hosts']
+        #[arg(value_name = "DURATION", value_parser = parse_whole_seconds)]
+        seconds: Option<u64>,
+    },
     /// Delete a session and its snapshots for good
     Delete(Target),
     /// Copy bytes from the guest to standard output, resuming the session if needed
@@ -148,6 +160,12 @@ fn parse_variant<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     })
 }
 
+fn parse_whole_seconds(text: &str) -> anyhow::Result<u64> {
+    let duration = parse_duration(text).map_err(anyhow::Error::msg)?;
+    ensure!(duration.subsec_nanos() == 0, "expected a whole number of seconds");
+    Ok(duration.as_secs())
+}
+
 fn parse_label(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("expected KEY=VALUE")
 }
@@ -157,13 +175,14 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
     let client = connection.create_client()?;
     let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
-        SessionCommand::Create { id, template, memory, disk, metadata } => {
+        SessionCommand::Create { id, template, memory, disk, metadata, max_unsaved_age } => {
             let request = CreateSession {
                 id: id.unwrap_or_else(|| client.generate_session_id()),
                 template,
                 memory_bytes: memory,
                 disk_bytes: disk,
                 metadata: Some(metadata.into_iter().collect()),
+                max_unsaved_age_seconds: max_unsaved_age,
             };
             let result = client.create_session(&request).await;
             result.with_context(|| format!("cannot create session {}", request.id))?
@@ -219,6 +238,9 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             let checkpoint =
                 client.checkpoint_session(&target.id, target.epoch.unwrap_or(session.epoch));
             show_upload_progress(&client, &session, checkpoint).await?
+        }
+        SessionCommand::SetMaxUnsavedAge { id, seconds } => {
+            client.set_max_unsaved_age(&id, seconds).await?
         }
         SessionCommand::Delete(Target { id, epoch }) => {
             client.delete_session(&id, epoch).await?;

@@ -1,11 +1,13 @@
 //! Saving a session while it runs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use sandplane_client::Device;
 use sandplane_lifecycle::{CheckpointPolicy, HostState, SessionState};
 use sandplane_local_cluster::read_secret_file;
+use sandplane_protocol::api::CreateSession;
 
 use crate::support::{MIB, Sandbox, TestCluster, send_request, wait_until};
 
@@ -63,4 +65,52 @@ async fn drained_vm_serves_during_its_precopy_and_keeps_those_writes() {
     sandbox.set_client(client);
     sandbox.resume(Some(&cluster.get_other_host(&origin))).await;
     sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn max_unsaved_age_saves_a_young_sandbox_and_its_rewritten_pages() {
+    // Only the session's own bound can save it.
+    let cluster = TestCluster::start_without_checkpoints(|_| {}).await;
+    let request =
+        CreateSession { max_unsaved_age_seconds: Some(1), ..Sandbox::create_request("busy") };
+    let mut sandbox = Sandbox::create_empty(&cluster.client, &request).await;
+    let mut snapshot_ids = BTreeSet::new();
+    wait_until("four snapshots are saved", async || {
+        sandbox.write(Device::Memory, 0, 4096).await;
+        snapshot_ids.extend(sandbox.fetch_session().await.saved_snapshot.map(|saved| saved.id));
+        snapshot_ids.len() == 4
+    })
+    .await;
+    let host = sandbox.get_host();
+    let incarnation = cluster.client.get_host(&host).await.unwrap().incarnation;
+    let token = read_secret_file(&cluster.get_directory().join("secrets/metrics-token")).unwrap();
+    let url = cluster.get_node(host.as_str()).unwrap().url;
+    wait_until("the last write is saved", async || {
+        let response = send_request(&url, "GET /metrics", Some(&token), "").await;
+        String::from_utf8_lossy(response.body()).contains("host_unsaved_age_seconds 0.0\n")
+    })
+    .await;
+
+    cluster.destroy_host(&host).await;
+    wait_until("the loss is confirmed", async || {
+        cluster.client.confirm_host_lost(&host, incarnation).await.is_ok()
+    })
+    .await;
+    assert!(sandbox.wait_for_state(SessionState::Idle).await.rollback_required);
+    sandbox.accept_rollback().await;
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn cli_sets_and_resets_max_unsaved_age() {
+    let cluster = TestCluster::start().await;
+    let read_setting = |arguments: &str| {
+        let session = cluster.run_cli(&format!("session {arguments} --json")).expect_json();
+        session["max_unsaved_age_seconds"].as_u64()
+    };
+    assert_eq!(read_setting("create s --memory 1MiB --disk 1MiB --max-unsaved-age 2m"), Some(120));
+    assert_eq!(read_setting("set-max-unsaved-age s 0s"), Some(0));
+    cluster.run_cli("session set-max-unsaved-age s 1500ms").expect_failure(2, &["whole number"]);
+    cluster.run_cli("session set-max-unsaved-age s 9000h").expect_failure(1, &["max_unsaved_age"]);
+    assert_eq!(read_setting("set-max-unsaved-age s"), None);
 }

@@ -158,6 +158,17 @@ fn get_id(sandbox: &Value) -> SessionId {
 }
 
 #[tokio::test]
+async fn metadata_sets_max_unsaved_age() {
+    let adapter = Adapter::start().await;
+    let create_options = |value| json!({"templateID": "base", "metadata": {"sandplane.max_unsaved_age_seconds": value}});
+    let sandbox = adapter.create_sandbox(create_options("120")).await;
+    let session = adapter.cluster.client.get_session(&get_id(&sandbox)).await.unwrap();
+    assert_eq!(session.max_unsaved_age_seconds, Some(120));
+    let reply = adapter.call_api("POST /sandboxes", create_options("2m")).await;
+    reply.expect_error(400, "whole number of seconds");
+}
+
+#[tokio::test]
 async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
     let adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;

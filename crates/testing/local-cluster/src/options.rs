@@ -92,6 +92,7 @@ impl ClusterOptions {
     pub fn set_checkpoint_policy(&mut self, policy: CheckpointPolicy) {
         let settings = [
             ("checkpoint_idle_delay", format!("{}ms", policy.idle_delay.as_millis())),
+            ("max_unsaved_age", format!("{}ms", policy.max_unsaved_age.as_millis())),
             ("checkpoint_interval", format!("{}ms", policy.interval.as_millis())),
             ("precopy_rounds", policy.precopy_rounds.to_string()),
             ("precopy_min_size", policy.precopy_min_bytes.to_string()),

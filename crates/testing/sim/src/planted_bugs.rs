@@ -175,6 +175,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 2000),
     expect_test("r22_rollback_skips_verification", "testing/sim/tests/orderings/damage.rs"),
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
+    expect_swarm("r23_age_omits_upload_time", P4, "max_unsaved_age_exceeded", 200),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 200),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 1000),
     expect_swarm("r25_answers_before_host_applies", P3, "binding_returned_early", 100),

@@ -108,6 +108,8 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
         idle_timeout_generation: session.idle_timeout_generation(),
         idle_timeout_version: session.idle_timeout_version(),
+        max_unsaved_age_seconds: session.max_unsaved_age().map(|age| age.as_secs()),
+        max_unsaved_age_generation: session.max_unsaved_age_generation(),
         metadata: spec.metadata.clone(),
     }
 }

@@ -42,7 +42,8 @@ use crate::node::Node;
     paths(
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
-        sessions::checkpoint_session, sessions::set_idle_timeout, verification::verify_session,
+        sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
+        verification::verify_session,
         verification::report_template_damage,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
@@ -70,6 +71,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
+        .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/cluster", get(cluster::get_cluster))

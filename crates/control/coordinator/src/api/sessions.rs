@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
-    Command, DeadReason, NewSession, Outcome, Refusal, SessionCommand, SessionId, SessionSpec,
-    SessionState,
+    DeadReason, Generation, NewSession, Outcome, Refusal, Session, SessionCommand, SessionId,
+    SessionSpec, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -47,7 +47,14 @@ pub(super) async fn create_session(
     State(node): State<Arc<Node>>,
     JsonBody(request): JsonBody<api::CreateSession>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    let api::CreateSession { id, template, memory_bytes, disk_bytes, metadata } = request;
+    let api::CreateSession {
+        id,
+        template,
+        memory_bytes,
+        disk_bytes,
+        metadata,
+        max_unsaved_age_seconds,
+    } = request;
     let metadata = metadata.unwrap_or_default();
     let metadata_bytes = SessionSpec::count_metadata_bytes(&metadata);
     if metadata_bytes > MAX_METADATA_BYTES {
@@ -60,14 +67,22 @@ pub(super) async fn create_session(
     {
         return Err(ErrorCode::InvalidRequest.with_message(error));
     }
-    let request = NewSession { id: id.clone(), template, memory_bytes, disk_bytes, metadata };
+    let max_unsaved_age = max_unsaved_age_seconds.map(Duration::from_secs);
+    let request = NewSession {
+        id: id.clone(),
+        template,
+        memory_bytes,
+        disk_bytes,
+        metadata,
+        max_unsaved_age,
+    };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         reserve_wait(&node, &id, Priority::Restore)?;
     }
     let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
     let existing = node.read(|state| {
-        let is_settled = |session: &Arc<sandplane_lifecycle::Session>| {
+        let is_settled = |session: &Arc<Session>| {
             !session.is_being_created()
                 && (session.state() != SessionState::Active || session.is_binding_confirmed())
         };
@@ -214,27 +229,54 @@ pub(super) async fn set_idle_timeout(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetIdleTimeout>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let generation = match request.generation {
-        Some(generation) => generation,
-        None => {
-            let state = read_recovered_state(&node).await?;
-            state.require_session(&id).map_err(to_api_error)?.idle_timeout_generation()
-        }
-    };
-    let timeout = request.seconds.map(Duration::from_secs);
-    let command = Command::Session(SessionCommand::UpdateIdleTimeout {
-        session: id.clone(),
-        generation,
-        timeout,
-    });
-    match node.propose(command).await? {
-        // Another update was applied during this request, which is ordered just before it.
-        Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
-        outcome => _ = outcome.map_err(to_api_error)?,
-    }
-    let session = read_after_commit(&node, &id)?;
+    let (session, timeout) = (id.clone(), request.seconds.map(Duration::from_secs));
+    let create_command =
+        |generation| SessionCommand::UpdateIdleTimeout { session, generation, timeout };
+    let get_generation = Session::idle_timeout_generation;
+    let session =
+        update_setting(&node, &id, request.generation, get_generation, create_command).await?;
     store_record_hint(&node, id).await;
     Ok(Json(session))
+}
+
+/// Set the time within which each write of the sandbox is saved while it is in use. Does not resume it.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/max-unsaved-age", params(("id" = String, Path)), request_body = api::SetMaxUnsavedAge,
+    responses((status = 200, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn set_max_unsaved_age(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::SetMaxUnsavedAge>,
+) -> Result<Json<api::Session>, ApiError> {
+    let (session, age) = (id.clone(), request.seconds.map(Duration::from_secs));
+    let create_command =
+        |generation| SessionCommand::UpdateMaxUnsavedAge { session, generation, age };
+    let get_generation = Session::max_unsaved_age_generation;
+    update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
+}
+
+/// Commits the update of a setting at `expected_generation`, or else at its current generation.
+async fn update_setting(
+    node: &Node,
+    id: &SessionId,
+    expected_generation: Option<Generation>,
+    get_generation: fn(&Session) -> Generation,
+    create_command: impl FnOnce(Generation) -> SessionCommand,
+) -> Result<api::Session, ApiError> {
+    let generation = match expected_generation {
+        Some(generation) => generation,
+        None => {
+            let state = read_recovered_state(node).await?;
+            get_generation(&*state.require_session(id).map_err(to_api_error)?)
+        }
+    };
+    match node.propose(create_command(generation)).await? {
+        // Another update was applied during this request, which is ordered just before it.
+        Err(Refusal::StaleGeneration { .. }) if expected_generation.is_none() => {}
+        outcome => _ = outcome.map_err(to_api_error)?,
+    }
+    read_after_commit(node, id)
 }
 
 /// Delete a session for good. Returns once its VM can no longer answer.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use super::unsaved_age::{AgeBound, UploadTiming};
 use super::{Action, HostView, VmMachine};
 use crate::{Assignment, Instant, Intent};
 
@@ -33,6 +34,9 @@ pub struct CheckpointPolicy {
     pub idle_delay: Duration,
     /// A VM is checkpointed when its unsaved work is this old. Zero disables these checkpoints.
     pub interval: Duration,
+    /// A write of a VM in use is saved within this time, unless its session has its own bound. Zero
+    /// disables it, as does a zero `interval`.
+    pub max_unsaved_age: Duration,
     /// Maximum number of checkpoints that a drain takes before it freezes a serving VM.
     pub precopy_rounds: u32,
     /// A drain freezes a VM at once if fewer bytes than this are dirty.
@@ -44,6 +48,7 @@ impl CheckpointPolicy {
     pub const DEFAULT: Self = Self {
         idle_delay: Duration::from_secs(30),
         interval: Duration::from_secs(300),
+        max_unsaved_age: Duration::from_secs(30),
         precopy_rounds: 2,
         precopy_min_bytes: 8 << 20,
     };
@@ -52,6 +57,7 @@ impl CheckpointPolicy {
     pub const DISABLED: Self = Self {
         idle_delay: Duration::ZERO,
         interval: Duration::ZERO,
+        max_unsaved_age: Duration::ZERO,
         precopy_rounds: 0,
         ..Self::DEFAULT
     };
@@ -103,6 +109,14 @@ pub(super) struct Checkpoints {
     examined_at: Instant,
     /// The earliest time at which a request was open after `examined_at`.
     unexamined_since: Option<Instant>,
+    /// The earliest time after `clean_at` at which the VM was in use: a request was open, or had ended
+    /// less than `max_unsaved_age` before.
+    unsaved_use_since: Option<Instant>,
+    /// Whether the VM was in use at `examined_at`.
+    was_examined_in_use: bool,
+    /// When this agent restored the VM or learned of it.
+    created_at: Instant,
+    last_upload: UploadTiming,
     /// The end of the latest measurement.
     measured_at: Instant,
     /// Valid for the next decision only.
@@ -119,22 +133,18 @@ pub(super) struct Checkpoints {
 
 impl Checkpoints {
     pub(super) fn new(now: Instant) -> Self {
-        Self { clean_at: now, measured_at: now, ..Self::default() }
+        Self { clean_at: now, measured_at: now, created_at: now, ..Self::default() }
     }
 
     pub(super) fn record_activity(&mut self, now: Instant) {
         self.has_unsaved_requests = true;
         self.unsaved_since.get_or_insert(now);
         self.unexamined_since.get_or_insert(now);
+        self.unsaved_use_since.get_or_insert(now);
     }
 
     pub(super) fn mark_unsaved(&mut self) {
         self.unsaved_since = Some(self.clean_at);
-    }
-
-    pub(super) fn start_examination(&mut self, has_open_requests: bool, now: Instant) {
-        self.examined_at = now;
-        self.unexamined_since = has_open_requests.then_some(now);
     }
 
     pub(super) fn record_measurement(&mut self, sizes: DirtySizes, now: Instant) {
@@ -147,12 +157,20 @@ impl Checkpoints {
         }
     }
 
+    /// Records that the upload that started at `start_time` is the saved snapshot.
+    pub(super) fn record_upload(&mut self, start_time: Instant, now: Instant) {
+        self.last_upload = UploadTiming { recorded_at: now, duration: now - start_time };
+        self.record_save();
+    }
+
     /// Records that the saved snapshot holds every write before `examined_at`.
-    pub(super) fn record_save(&mut self) {
+    fn record_save(&mut self) {
         self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
         (self.clean_at, self.is_clean_time_verified) = (self.examined_at, true);
         self.unsaved_since = self.unexamined_since;
         self.has_unsaved_requests = self.unexamined_since.is_some();
+        self.unsaved_use_since =
+            self.was_examined_in_use.then_some(self.examined_at).or(self.unexamined_since);
     }
 
     /// Makes a background checkpoint that has failed or was stopped due again.
@@ -195,15 +213,28 @@ impl VmMachine {
         let next_measurement = state.measured_at + policy.get_measurement_period();
         // A request that arrives after now makes no checkpoint due before this, so none has to wake
         // the VM's task.
+        let bound = self.get_age_bound(host);
+        let poll_periods = idle_delay.into_iter().chain(bound.map(AgeBound::compute_poll_period));
         let next_poll =
-            idle_delay.map_or(next_measurement, |it| next_measurement.min(host.now + it));
+            poll_periods.map(|period| host.now + period).fold(next_measurement, Ord::min);
+        // A session without a snapshot would end with its host, even if it has written nothing.
+        let oldest_write = if assignment.saved.is_some() {
+            state.unsaved_use_since
+        } else {
+            Some(state.created_at)
+        };
+        let quiet_since = (!self.has_open_requests()).then_some(self.last_activity);
+        let bound_due_time =
+            bound.zip(oldest_write).map(|(bound, time)| bound.compute_due_time(time, quiet_since));
+        let next_poll = bound_due_time.map_or(next_poll, |time| time.min(next_poll));
+        let is_required = bound_due_time.is_some_and(|time| time <= host.now);
         let is_quiet = state.has_unsaved_requests && !self.has_open_requests();
         let due_times = [
             idle_delay.filter(|_| is_quiet).map(|delay| self.last_activity + delay),
             state.unsaved_since.and(interval).map(|interval| state.clean_at + interval),
         ];
         let due_time = due_times.into_iter().flatten().min().map(|it| it.max(state.next_attempt));
-        let is_due = due_time.is_some_and(|due_time| due_time <= host.now);
+        let is_due = is_required || due_time.is_some_and(|due_time| due_time <= host.now);
         let DirtySizes { unsaved_bytes, total_bytes } = match measurement {
             Some(sizes) if is_due => sizes,
             None if is_due || next_measurement <= host.now => {
@@ -212,6 +243,11 @@ impl VmMachine {
             _ => return Action::Wait(Some(due_time.map_or(next_poll, |it| it.min(next_poll)))),
         };
 
+        // The budget neither defers nor counts these.
+        if is_required {
+            record_coverage("max_unsaved_age_checkpoint_started");
+            return self.start_upload(assignment, host);
+        }
         let state = &mut self.checkpoints;
         state.next_attempt =
             host.now + idle_delay.into_iter().chain(interval).min().unwrap_or_default();
@@ -267,8 +303,24 @@ impl VmMachine {
         Some(self.start_upload(assignment, host))
     }
 
+    fn get_age_bound(&self, host: &HostView) -> Option<AgeBound> {
+        let default_age = host.checkpoints.get_interval().map(|_| host.checkpoints.max_unsaved_age);
+        let max_age = enable_delay(self.assignment()?.max_unsaved_age.or(default_age)?)?;
+        Some(AgeBound { max_age, last_upload: self.checkpoints.last_upload })
+    }
+
+    /// Records the start of an upload or a measurement.
+    pub(super) fn start_examination(&mut self, host: &HostView) {
+        let (has_open_requests, bound) = (self.has_open_requests(), self.get_age_bound(host));
+        let state = &mut self.checkpoints;
+        state.examined_at = host.now;
+        state.unexamined_since = has_open_requests.then_some(host.now);
+        state.was_examined_in_use = has_open_requests
+            || bound.is_some_and(|bound| host.now < self.last_activity + bound.max_age);
+    }
+
     fn start_measurement(&mut self, assignment: &Assignment, host: &HostView) -> Action {
-        self.checkpoints.start_examination(self.has_open_requests(), host.now);
+        self.start_examination(host);
         Action::MeasureDirtySizes { saved: assignment.saved_id() }
     }
 }

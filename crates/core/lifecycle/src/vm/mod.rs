@@ -23,6 +23,7 @@ mod permit;
 mod read_back;
 mod stored;
 mod unsavable;
+mod unsaved_age;
 mod uploads;
 
 use std::sync::Arc;
@@ -340,7 +341,7 @@ impl VmMachine {
             self.last_activity = now;
         }
         self.follow_deferred_drain(&assignment, now);
-        self.apply_saved_snapshot(&assignment);
+        self.apply_saved_snapshot(&assignment, now);
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
         if is_new_epoch

@@ -137,7 +137,7 @@ impl VmMachine {
 
     pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
         self.checkpoints.mark_unsaved();
-        self.checkpoints.start_examination(self.has_open_requests(), host.now);
+        self.start_examination(host);
         self.background.is_checking_upload = false;
         self.upload_count += 1;
         let id = SnapshotId {
@@ -204,7 +204,7 @@ impl VmMachine {
     }
 
     /// Applies what a new assignment says about the saved snapshot.
-    pub(super) fn apply_saved_snapshot(&mut self, assignment: &Assignment) {
+    pub(super) fn apply_saved_snapshot(&mut self, assignment: &Assignment, now: Instant) {
         if assignment.is_rewrite_required && self.damage == Damage::Unreported {
             self.damage = Damage::Reported;
         }
@@ -212,7 +212,7 @@ impl VmMachine {
             return;
         };
         (self.may_have_unrecorded_packs, self.is_parent_untracked) = (false, false);
-        self.checkpoints.record_save();
+        self.checkpoints.record_upload(upload.start_time, now);
         if upload.basis == SnapshotBasis::Full {
             self.damage = Damage::None;
         }

@@ -11,6 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const POLICY: CheckpointPolicy = CheckpointPolicy {
     idle_delay: SECOND,
     interval: Duration::from_secs(20),
+    max_unsaved_age: Duration::ZERO,
     precopy_rounds: 2,
     precopy_min_bytes: 10,
 };
@@ -263,4 +264,36 @@ fn vm_that_cannot_count_dirty_pages_gets_one_precopy_round() {
     agent.finish_upload(&precopy);
     agent.end_read_back(false);
     assert_eq!(measure_unknown_sizes(&mut agent), Action::Freeze);
+}
+
+/// Returns the seconds at which the uploads of a VM with an open request start, if each takes
+/// `upload_duration` under a `max_unsaved_age` of 40 s.
+fn list_required_upload_times(upload_duration: Duration) -> Vec<u64> {
+    let mut agent = start_agent();
+    agent.view.checkpoints =
+        CheckpointPolicy { max_unsaved_age: 40 * SECOND, ..CheckpointPolicy::DEFAULT };
+    agent.admit_request(1).expect("the VM serves");
+    let mut upload_times = Vec::new();
+    while upload_times.len() < 3 {
+        match agent.next_action() {
+            Action::Wait(Some(time)) => agent.view.now = time,
+            Action::MeasureDirtySizes { .. } => {
+                let sizes = DirtySizes { unsaved_bytes: Some(100), total_bytes: Some(100) };
+                agent.observe(Observation::DirtySizes(sizes));
+            }
+            action => {
+                upload_times.push((agent.view.now - Instant::default()).as_secs());
+                agent.advance_time(upload_duration);
+                agent.finish_upload(&action);
+            }
+        }
+    }
+    upload_times
+}
+
+#[test]
+fn max_unsaved_age_leaves_time_for_the_upload_and_backs_off_on_a_congested_store() {
+    assert_eq!(list_required_upload_times(SECOND), [30, 60, 90]);
+    assert_eq!(list_required_upload_times(10 * SECOND), [30, 50, 70]);
+    assert_eq!(list_required_upload_times(30 * SECOND), [30, 70, 110]);
 }

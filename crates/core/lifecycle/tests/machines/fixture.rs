@@ -22,6 +22,7 @@ pub(crate) fn create_request(id: &str) -> NewSession {
         memory_bytes: None,
         disk_bytes: None,
         metadata: BTreeMap::new(),
+        max_unsaved_age: None,
     }
 }
 

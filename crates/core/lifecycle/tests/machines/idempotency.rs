@@ -76,3 +76,21 @@ fn session_does_not_inherit_the_idle_timeout_of_a_failed_create() {
     assert_eq!(fixture.get_session().idle_timeout(), None);
     fixture.assert_no_effect(update).unwrap_err();
 }
+
+#[test]
+fn duplicate_or_excessive_max_unsaved_age_changes_nothing() {
+    let create_command = |generation, seconds| {
+        Command::Session(SessionCommand::UpdateMaxUnsavedAge {
+            session: get_session_id(),
+            generation: Generation(generation),
+            age: Some(Duration::from_secs(seconds)),
+        })
+    };
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(create_command(0, 0));
+    fixture.assert_no_effect(create_command(0, 0)).unwrap();
+    fixture.commit(create_command(1, 10));
+    fixture.assert_no_effect(create_command(0, 0)).unwrap_err();
+    fixture.assert_no_effect(create_command(2, u64::MAX)).unwrap_err();
+    assert_eq!(fixture.get_assignment("a").max_unsaved_age, Some(Duration::from_secs(10)));
+}

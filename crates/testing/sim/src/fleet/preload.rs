@@ -180,6 +180,7 @@ impl Preloader {
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(SessionCommand::Create(
             NewSession {
+                max_unsaved_age: None,
                 id: id.clone(),
                 template: session.template.as_ref().map(|template| template.name.clone()),
                 memory_bytes: Some(size.memory_bytes),

@@ -275,6 +275,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Session(SessionCommand::Evict(session, _))
         | Command::Session(SessionCommand::Checkpoint(session, _))
         | Command::Session(SessionCommand::UpdateIdleTimeout { session, .. })
+        | Command::Session(SessionCommand::UpdateMaxUnsavedAge { session, .. })
         | Command::Integrity(IntegrityCommand::RequestVerification(session))
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })

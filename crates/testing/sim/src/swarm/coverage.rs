@@ -92,6 +92,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "lease_proposal_stalls",
     "lost_page_repaired",
     "manifest_damaged",
+    "max_unsaved_age_checkpoint_started",
     "newest_capture_missing",
     "node_exited_after_error",
     "objects_collected",

@@ -94,6 +94,7 @@ fn generate_cluster(rng: &mut ChaCha8Rng, host_count: usize) -> ClusterConfig {
         config.checkpoints = CheckpointPolicy {
             idle_delay: rng.draw_millis(100..=8000) * rng.draw_one(&[0, 1, 1]),
             interval: rng.draw_millis(500..=16_000) * rng.draw_one(&[0, 1, 1]),
+            max_unsaved_age: rng.draw_millis(2000..=30_000) * rng.draw_one(&[0, 1, 1]),
             precopy_rounds: rng.random_range(0..=3),
             precopy_min_bytes: rng.draw_one(&[0, 1, 8192]),
         };

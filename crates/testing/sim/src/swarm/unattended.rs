@@ -1,4 +1,5 @@
-//! The phase that checks that a guest's work is measured and saved without any request (rule R23).
+//! The phase that checks that a guest's work is measured and saved without any request, and within
+//! `max_unsaved_age` with requests (rule R23).
 
 use std::error::Error;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::{Cluster, Node, compute_settling_bound};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than the rest of any run.
 const IDLE_TIMEOUT_SECONDS: u64 = 3600;
+const MIN_BOUND_SECONDS: u64 = 4;
 const PAGE_WRITES_PER_MINUTE: u64 = 120;
 const UNSAVED_AGE_METRIC: &str = "sandplane_host_unsaved_age_seconds ";
 /// One measurement counts twice, and can wait for one other operation.
@@ -47,7 +49,58 @@ impl Plan {
             let result = self.check_unsaved_writes(cluster, &id, &mut age_result).await;
             cluster.monitor().report_result(Some(&id), age_result);
             cluster.monitor().report_result(Some(&id), result);
+            if let Ok(result) = self.watch_guest_in_use(cluster, &id).await {
+                cluster.monitor().report_result(Some(&id), result);
+            }
         }
+    }
+
+    /// Gives the session a `max_unsaved_age`, and sends requests until its host saves the guest's work.
+    async fn watch_guest_in_use(
+        &self,
+        cluster: &Cluster,
+        id: &SessionId,
+    ) -> Result<Result<(), Finding>, ClientError> {
+        let (world, config) = (cluster.world(), &self.cluster);
+        let capture_delay = 2
+            * OPERATIONS_PER_MEASUREMENT
+            * (*config.vm_latencies.control.end() + config.max_task_delay);
+        let seconds = MIN_BOUND_SECONDS + (8 * capture_delay).as_secs();
+        let (max_age, (min_rate, _)) =
+            (Duration::from_secs(seconds), config.get_clock_rate_range());
+        let client = cluster.create_client(cluster.operator_runtime());
+        let (guest, epoch) =
+            (client.open_guest(id), client.set_max_unsaved_age(id, Some(seconds)).await?.epoch);
+        guest.get_status().await?;
+        let requested_at = world.now();
+        client.checkpoint_session(id, epoch).await?;
+        // After a slow upload, the host delays the next one.
+        let is_store_fast = world.now() - requested_at < max_age / 4;
+        let Some(vm) = inspect_vm(cluster, id).filter(|_| is_store_fast) else { return Ok(Ok(())) };
+        let deadline = world.now() + max_age.div_f64(min_rate);
+        let inspect_unsaved_vm = || {
+            inspect_vm(cluster, id)
+                .filter(|current| (current.id, current.saved_id) == (vm.id, vm.saved_id))
+        };
+        while world.now() < deadline && inspect_unsaved_vm().is_some() {
+            guest.get_status().await?;
+            world.sleep(POLL_INTERVAL.min(deadline.saturating_sub(world.now()))).await;
+        }
+        let check_capture = || {
+            let capture_time = find_next_capture_time(cluster, id, vm);
+            require!(
+                inspect_unsaved_vm().is_none_or(|current| !current.has_unsaved_writes)
+                    || capture_time
+                        .is_some_and(|time| time + max_age / 4 <= deadline + capture_delay),
+                P4,
+                "max_unsaved_age_exceeded",
+                "VM {} had to be saved at {deadline:?} for a max_unsaved_age of {max_age:?}, but its \
+                 capture began at {capture_time:?}",
+                vm.id
+            );
+            Ok(())
+        };
+        Ok(check_capture())
     }
 
     /// Ends with a checkpoint, so that no request is unsaved.
@@ -146,6 +199,13 @@ fn inspect_vm(cluster: &Cluster, id: &SessionId) -> Option<ServingVm> {
     process.make_background_writes();
     let has_unsaved_writes = Contents::read(process) != saved.contents;
     Some(ServingVm { id: vm.key.vm, host: vm.host, saved_id: saved.id, has_unsaved_writes })
+}
+
+/// Returns the time of the first capture of `vm` after its saved snapshot.
+fn find_next_capture_time(cluster: &Cluster, id: &SessionId, vm: ServingVm) -> Option<Duration> {
+    let state = cluster.monitor().state.lock();
+    let mut captures = state.sessions.get(id)?.vms.get(&vm.id)?.captures.iter();
+    captures.find(|(snapshot, _)| **snapshot > vm.saved_id).map(|(_, capture)| capture.time)
 }
 
 /// Scrapes the metrics of host `number`.

@@ -19,6 +19,7 @@ mod refusals;
 mod restarts;
 mod saving;
 mod script;
+mod unsaved_age;
 mod upgrades;
 mod uploads;
 mod wrong_store;

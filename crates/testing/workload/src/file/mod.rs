@@ -167,6 +167,7 @@ pub struct ClusterModel {
     pub host_lost_timeout: Time,
     pub checkpoint_idle_delay: Time,
     pub checkpoint_interval: Time,
+    pub max_unsaved_age: Time,
     pub precopy_rounds: u32,
     pub precopy_min_size: ByteSize,
 }
@@ -182,6 +183,7 @@ impl Default for ClusterModel {
             host_lost_timeout: Time(timeouts.host_lost_timeout),
             checkpoint_idle_delay: Time(checkpoints.idle_delay),
             checkpoint_interval: Time(checkpoints.interval),
+            max_unsaved_age: Time(checkpoints.max_unsaved_age),
             precopy_rounds: checkpoints.precopy_rounds,
             precopy_min_size: ByteSize(checkpoints.precopy_min_bytes),
         }
@@ -194,6 +196,7 @@ impl ClusterModel {
         CheckpointPolicy {
             idle_delay: self.checkpoint_idle_delay.0,
             interval: self.checkpoint_interval.0,
+            max_unsaved_age: self.max_unsaved_age.0,
             precopy_rounds: self.precopy_rounds,
             precopy_min_bytes: self.precopy_min_size.0,
         }

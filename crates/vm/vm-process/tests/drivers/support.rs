@@ -59,6 +59,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         deferred_drain_epoch: None,
         awaits_drain_readiness: false,
         is_rewrite_required: false,
+        max_unsaved_age: None,
         absent_in: None,
         vm_reboot_count: 0,
         rollback_hint: None,

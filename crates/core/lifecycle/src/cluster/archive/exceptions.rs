@@ -52,6 +52,7 @@ impl Command {
                 | HostCommand::ClaimDrain(..)
                 | HostCommand::ConfirmLost(..),
             ) => (true, false),
+            Self::Session(SessionCommand::UpdateMaxUnsavedAge { .. }) => (true, false),
             // The reply to a create waits for its VM. The others begin or continue the archive.
             Self::Session(SessionCommand::Create(..))
             | Self::Initialize(_)

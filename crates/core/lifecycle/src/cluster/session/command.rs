@@ -80,6 +80,19 @@ pub enum SessionCommand {
         #[tag(3)]
         has_tombstone: bool,
     },
+    /// Sets the bound on the age of a session's unsaved work.
+    #[tag(12)]
+    UpdateMaxUnsavedAge {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its bound.
+        #[tag(2)]
+        generation: Generation,
+        /// See [`crate::Session::max_unsaved_age`].
+        #[tag(3)]
+        age: Option<Duration>,
+    },
 }
 
 impl SessionCommand {
@@ -95,6 +108,9 @@ impl SessionCommand {
             Self::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
             Self::UpdateIdleTimeout { session, generation, timeout } => {
                 transaction.set_idle_timeout(&session, Some(generation), timeout)
+            }
+            Self::UpdateMaxUnsavedAge { session, generation, age } => {
+                transaction.update_max_unsaved_age(&session, generation, age)
             }
             Self::Delete(id, epoch) => transaction.delete(&id, epoch),
             Self::ApproveCollection { session, epoch, saved } => {
@@ -174,6 +190,9 @@ pub struct NewSession {
     /// The client's labels.
     #[tag(5)]
     pub metadata: BTreeMap<String, String>,
+    /// See [`crate::Session::max_unsaved_age`].
+    #[tag(6)]
+    pub max_unsaved_age: Option<Duration>,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

@@ -38,6 +38,10 @@ pub(crate) struct SessionExtension {
     pub(crate) deferred_drain: Option<DeferredDrain>,
     #[tag(11)]
     pub(crate) archive: archive::SessionFields,
+    #[tag(12)]
+    pub(crate) max_unsaved_age: Option<Duration>,
+    #[tag(13)]
+    pub(crate) max_unsaved_age_generation: Generation,
 }
 
 /// What hosts reported about the latest activated VM.

@@ -24,6 +24,7 @@ pub(crate) mod retention;
 pub(crate) mod shared_specs;
 pub(crate) mod tombstones;
 pub(crate) mod transitions;
+mod unsaved_age;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -452,6 +453,7 @@ impl Session {
                 is_verification_required: is_starting && self.is_verified_rollback(),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 idle_timeout: self.idle_timeout,
+                max_unsaved_age: self.max_unsaved_age(),
                 idle_timeout_version: self.extension().idle_timeout_version,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
                 absent_in: status.and_then(|status| status.absent_in),

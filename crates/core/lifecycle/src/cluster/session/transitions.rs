@@ -25,6 +25,7 @@ impl Transaction<'_> {
         {
             return deleted.check_not_dead();
         }
+        let max_unsaved_age = request.max_unsaved_age;
         let spec = self.resolve_spec(request)?;
         let mut session = match record {
             Some(existing) if existing.exists() => {
@@ -50,6 +51,7 @@ impl Transaction<'_> {
             // The lost cluster of a restore may have had a session with this id.
             session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
         }
+        session.set_max_unsaved_age(max_unsaved_age)?;
         self.start_vm(&mut session, None, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
