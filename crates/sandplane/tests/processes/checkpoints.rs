@@ -111,6 +111,6 @@ async fn cli_sets_and_resets_max_unsaved_age() {
     assert_eq!(read_setting("create s --memory 1MiB --disk 1MiB --max-unsaved-age 2m"), Some(120));
     assert_eq!(read_setting("set-max-unsaved-age s 0s"), Some(0));
     cluster.run_cli("session set-max-unsaved-age s 1500ms").expect_failure(2, &["whole number"]);
-    cluster.run_cli("session set-max-unsaved-age s 9000h").expect_failure(1, &["max_unsaved_age"]);
+    cluster.run_cli("session set-max-unsaved-age s 9000h").expect_failure(2, &["365 days"]);
     assert_eq!(read_setting("set-max-unsaved-age s"), None);
 }
