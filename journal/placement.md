@@ -110,3 +110,21 @@ The worst case, hosts without the store, takes 0.43 to 0.48 s against a roofline
 | `heartbeat-partition-store-eager`: p99 of 41 to 44 s | An eager restore installs everything: 8 to 11 s at p50 with the measured install rate. The tail is in the restore itself, in every interval; [an uncached template causes it](unexplained-runs.md#the-tail-of-eager-restores). |
 | `heartbeat-partition-store`: 147 to 178 blocked requests, from at most 61 missed | Inferred: VMs depend on the store for longer, with a limited background load and templates read on demand |
 | Past the lease: about 550 more missed resumes; past the lost timeout, about 2,000 | Inferred: the load now counts returns to unreachable sessions as resumes. Missed resumes and requests together are within their earlier range. |
+
+## One score in the proposer
+
+Choosing the host during replay made every change of policy a rules version. A restore remembered hosts in four fields and had two counters,
+`choose_next_host` had ten outcomes, and a host's one health value needed a second, masked fault. Each fix of a retry's order added a case.
+
+| Option | Verdict |
+|---|---|
+| The command names one host | Rejected by reasoning: the proposer's state lacks the commands in flight, so a burst queues on one host, and a full one fails the request |
+| **The command carries four hosts with a bias each, and "the least loaded untried host"; `apply` adds the current load** | Chosen. 300 creates that are ranked in one state give each of 100 hosts three. |
+
+The tiers replace the ten outcomes, and the rollback's retry host is gone: a restored rollback now waits for the verdict on its snapshot
+instead of being abandoned. The former rules remain under `legacy/`, for the logs of released versions only. A restore that is interrupted by
+a host's restart, drain or silence is replaced inside `apply`, without a ranking, on the least loaded untried host.
+
+A host's new lease is archived some 100 ms after its registration, or never during a store outage, and a VM there waits for that. An empty host
+is also the least loaded, so it would get every resume. The proposer knows the archived index and `apply` does not, so this is a term of the score.
+The unnamed candidate can still resolve to such a host in a burst that fills the named ones.

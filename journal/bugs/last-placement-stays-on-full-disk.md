@@ -9,6 +9,7 @@ end during a second resume (`--retry`), cf048861 chooses a healthy host, and 6be
 **Cause.** `choose_next_host` gives the fourth placement to a host that has not failed, whatever its health. Its lazy restore
 completes although the disk has no room for the pages, and `move_restore` does not return it to a failed host.
 
-**Open.** Untried: let a host fail a restore if its available space is less than the snapshot's stored pages.
+**Fix.** A host refuses a lazy restore if its available space is less than the snapshot's own pages. A refusal uses no placement, and
+the request may then return to the hosts that have failed it.
 
-**Test.** The case `data/last_placement_stays_on_full_disk`.
+**Test.** The case `data/last_placement_stays_on_full_disk`, and `crates/core/lifecycle/tests/machines/placement.rs`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
+use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, Refusal, Term,
@@ -12,6 +13,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
+use sandplane_scheduler::Scheduler;
 
 use crate::archive_progress::ArchiveProgress;
 use crate::changes::Changes;
@@ -31,6 +33,8 @@ pub(crate) struct ClusterHandle {
     pub(crate) runtime: Runtime,
     pub(crate) replica: Replica<ReplicatedState>,
     pub(crate) changes: Arc<Changes>,
+    /// Lock order: the state, then this.
+    scheduler: Mutex<Scheduler>,
     pub(crate) archive: ArchiveProgress,
     pub(crate) log_comparison: LogComparison,
 }
@@ -47,7 +51,9 @@ impl ClusterHandle {
         let replica_config =
             ReplicaConfig { backup: config.replica.backup.take(), ..config.replica.clone() };
         let replica = Replica::start(replica_config, runtime.clone(), disk, on_apply).await?;
+        let scheduler = Mutex::new(Scheduler::new(runtime.random_u64()));
         Ok(Self {
+            scheduler,
             config,
             runtime,
             replica,
@@ -64,10 +70,6 @@ impl ClusterHandle {
 
     /// Calls `start_task` for each term that this replica leads, and drops the task when that term
     /// ends. It never returns.
-    #[allow(
-        dead_code,
-        reason = "its first caller changes the order of tasks, so it follows the move"
-    )]
     pub(crate) async fn run_while_leader<F: Future<Output = ()>>(
         &self,
         start_task: impl Fn(Term) -> F,
@@ -119,11 +121,15 @@ impl ClusterHandle {
     /// Like [`Self::propose`], and calls `before_wait` between the commit and a wait for the archive.
     pub(crate) async fn propose_with_timeout(
         &self,
-        command: Command,
+        mut command: Command,
         archive_timeout: Duration,
         before_wait: impl FnOnce(),
     ) -> Result<Outcome, ApiError> {
         self.wait_for_comparison(&command).await?;
+        let archived_index = self.archive.get_index();
+        self.read(|state| {
+            self.scheduler.lock().add_candidates(state, archived_index, &mut command)
+        });
         let delays_reply = command.get_archive_wait().delays_reply;
         // A recovery archives its result before the cluster serves.
         let is_archiving =

@@ -136,7 +136,7 @@ impl Coordinator {
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(hosts::push::push_assignments(node.clone())),
-            runtime.spawn(placement::observe_hosts(node.clone())),
+            runtime.spawn(run_placement(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
@@ -184,6 +184,10 @@ impl Coordinator {
         self.node.replica.shut_down().await;
         self.node.host_streams.close_all();
     }
+}
+
+async fn run_placement(node: Arc<Node>) {
+    placement::observe_hosts(&node, &node.host_streams, &*node).await;
 }
 
 /// Runs the work that needs the cluster's id.

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use sandplane_lifecycle::{Host, HostHealth, HostState, SessionState};
+use sandplane_lifecycle::{Host, HostHealth, HostState, LeaseState, SessionState};
 
-use crate::controllers::placement::list_live_hosts;
 use crate::node::Node;
 use crate::resume_times::ResumeTimes;
 
@@ -65,6 +64,8 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         let sessions = cluster.list_sessions(None, Some(host.id()), None);
         sessions.filter(|session| session.host() == Some(host.id())).count() as u64
     };
+    let is_live_and_unhealthy =
+        |host: &&Host| host.lease().state == LeaseState::Live && !host.faults().is_empty();
     let status = node.replica.get_status();
     for (name, help, value) in [
         (
@@ -110,7 +111,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         (
             "unhealthy_hosts",
             "Hosts that send heartbeats and are not healthy",
-            list_live_hosts(&cluster, false).count() as u64,
+            cluster.hosts().filter(is_live_and_unhealthy).count() as u64,
         ),
         (
             "waiting_requests",

@@ -16,7 +16,6 @@ use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::leases::{LeaseController, Leases};
-use crate::controllers::placement::relay::RelayedStreams;
 use crate::controllers::recovery::{RecoveryState, mark_backup_for_recovery};
 use crate::controllers::verification::confirmation::PeerReader;
 use crate::handle::ClusterHandle;
@@ -38,7 +37,6 @@ pub(crate) struct Node {
     pub(crate) resume_times: ResumeTimes,
     pub(crate) collection: CollectionStatus,
     pub(crate) leases: Leases,
-    pub(crate) relayed_streams: RelayedStreams,
     pub(crate) recovery: RecoveryState,
     pub(crate) peer_reader: PeerReader,
 }
@@ -59,7 +57,6 @@ impl Node {
             resume_times: ResumeTimes::new(runtime.now()),
             collection: CollectionStatus::default(),
             leases: Leases::new(),
-            relayed_streams: RelayedStreams::default(),
             recovery: RecoveryState::default(),
             peer_reader: PeerReader::default(),
             cluster: ClusterHandle::start(config, runtime, disk).await?,

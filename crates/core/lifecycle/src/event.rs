@@ -180,6 +180,8 @@ pub enum RestoreFailureKind {
     Version2Corrupt,
     /// The host repeatedly found an object missing or damaged.
     DamagedRead,
+    /// The host's disk has no room for the snapshot's pages.
+    NoSpace,
 }
 
 /// A snapshot that awaits its record.

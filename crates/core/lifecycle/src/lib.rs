@@ -13,6 +13,7 @@ mod assignment;
 mod cluster;
 mod counters;
 mod event;
+mod faults;
 mod host_lease;
 mod lease_timers;
 mod legacy;
@@ -28,6 +29,7 @@ mod vm;
 
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
+pub use cluster::placement::{AttemptOutcome, Candidate, MAX_PLACEMENT_COUNT, RestoreAttempt};
 pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
     Command, Effect, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand,
@@ -42,6 +44,7 @@ pub use event::{
     ExitReason, MAX_MESSAGE_BYTES, RestoreFailure, RestoreFailureKind, SnapshotBasis,
     SnapshotPurpose, StoredSnapshot, VmContents, VmEvent, VmReport, truncate_message,
 };
+pub use faults::HostFaults;
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use legacy::LegacyCommand;

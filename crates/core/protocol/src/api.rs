@@ -255,6 +255,10 @@ pub struct Host {
     #[schema(value_type = String)]
     #[serde(default)]
     pub health: HostHealth,
+    /// All of its faults, the most severe first. `health` is the first of them.
+    #[schema(value_type = Vec<String>)]
+    #[serde(default)]
+    pub faults: Vec<HostHealth>,
     /// Number of VMs that are assigned, and neither destroyed nor lost.
     pub vm_count: u64,
     /// Number of lost VMs for which its restarted agent has yet to search. They delay a drain.

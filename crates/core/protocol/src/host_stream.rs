@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, LogIndex, SessionId, StoreId, Term, Timeouts, VmInventory,
+    AssignmentUpdate, Epoch, HostFaults, LogIndex, SessionId, StoreId, Term, Timeouts, VmInventory,
     VmReport,
 };
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,7 @@ pub enum HostMessage {
     Serving(Vec<(SessionId, Epoch)>),
     /// The host's health has changed. A stream begins with the default.
     #[tag(5)]
-    Health(HostHealth),
+    Health(HostFaults),
     /// Answers the [`ReplicaMessage::FindChallenge`] with this nonce.
     #[tag(6)]
     ChallengeResult(u64, Result<bool, ApiError>),

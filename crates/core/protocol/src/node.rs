@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostHealth, HostId, Incarnation, LogIndex, LogStatus,
+    AssignmentUpdate, Capacity, ClusterId, HostFaults, HostId, Incarnation, LogIndex, LogStatus,
     SessionId, StoreId, TimelineId, Timeouts, VmEvidence, VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
@@ -273,7 +273,7 @@ pub struct ProbeHost {
 
 impl Rpc for ProbeHost {
     const PATH: &'static str = "/node/v5/probe";
-    type Reply = HostHealth;
+    type Reply = HostFaults;
 }
 
 /// Coordinator to host: asks for the uploads between their capture and their record.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, select_ok};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostHealth, StoreId};
+use sandplane_lifecycle::{HostFaults, HostHealth, StoreId};
 use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
 
@@ -43,7 +43,7 @@ pub(crate) struct HealthMonitor {
     pub(crate) write_access: Arc<WriteAccess>,
     /// When and for which store id a replica confirmed a miss, unless a challenge was found since.
     challenge_missed_at: Mutex<Option<(Instant, StoreId)>>,
-    health: Mutex<HostHealth>,
+    faults: Mutex<HostFaults>,
 }
 
 impl HealthMonitor {
@@ -53,7 +53,7 @@ impl HealthMonitor {
             disk_probe_start: Arc::default(),
             write_access,
             challenge_missed_at: Mutex::default(),
-            health: Mutex::default(),
+            faults: Mutex::default(),
         }
     }
 
@@ -109,8 +109,8 @@ impl HealthMonitor {
 
 impl Host {
     /// Returns the result of the latest check.
-    pub(crate) fn get_health(&self) -> HostHealth {
-        *self.health_monitor.health.lock()
+    pub(crate) fn get_faults(&self) -> HostFaults {
+        *self.health_monitor.faults.lock()
     }
 
     /// Answers a `FindStoreChallenge`. A miss alone proves nothing: the replica deletes the challenge
@@ -130,8 +130,25 @@ impl Host {
         }
     }
 
+    /// Returns the space that a new VM can use, unless the disk does not say.
+    pub(crate) async fn measure_usable_bytes(&self) -> Option<u64> {
+        let space = self
+            .runtime
+            .timeout(DISK_TIMEOUT, self.health_monitor.disk.get_space())
+            .await
+            .ok()?
+            .ok()?;
+        // What the cache still has on a full disk is pinned.
+        let is_full = space.available_bytes < MIN_AVAILABLE_BYTES;
+        Some(space.available_bytes.saturating_add(if is_full {
+            0
+        } else {
+            self.engine.stats().cached_bytes
+        }))
+    }
+
     /// Answers a `ProbeHost`.
-    pub(crate) async fn answer_probe(&self, probe: ProbeHost) -> HostHealth {
+    pub(crate) async fn answer_probe(&self, probe: ProbeHost) -> HostFaults {
         self.health_monitor.start_disk_probe(&self.runtime);
         if probe.awaits_disk {
             self.health_monitor.wait_for_disk_probe(&self.runtime).await;
@@ -146,21 +163,21 @@ impl Host {
             }
         };
         let Ok(slot) = self.runtime.timeout(ASSIGNMENT_TIMEOUT, find_slot).await else {
-            return HostHealth::Unresponsive;
+            return HostHealth::Unresponsive.into();
         };
         let downloaded_bytes = self.engine.stats().downloaded_bytes;
         let previous_bytes = slot.probed_download_bytes.swap(downloaded_bytes, Ordering::Relaxed);
-        let health = self.check_health(downloaded_bytes == previous_bytes).await;
+        let faults = self.check_health(downloaded_bytes == previous_bytes).await;
         let is_hung = slot.driver_progress.get_stall_time() > DRIVER_TIMEOUT;
-        if is_hung && health == HostHealth::Healthy { HostHealth::DriverStalled } else { health }
+        if is_hung { faults | HostHealth::DriverStalled.into() } else { faults }
     }
 
     /// Checks whether the host can take new VMs, which it cannot before one of its PUTs has succeeded.
-    async fn check_placement_health(&self) -> HostHealth {
+    async fn check_placement_health(&self) -> HostFaults {
         let access = &self.health_monitor.write_access;
-        let health = self.check_health(true).await;
-        if health != HostHealth::Healthy || access.has_verdict() {
-            return health;
+        let faults = self.check_health(true).await;
+        if !faults.is_empty() || access.has_verdict() {
+            return faults;
         }
         let verdict = async {
             while !access.has_verdict() {
@@ -169,38 +186,37 @@ impl Host {
         };
         match self.runtime.timeout(WRITE_VERDICT_TIMEOUT, verdict).await {
             Ok(()) => self.check_health(false).await,
-            Err(_) => HostHealth::StoreUnreachable,
+            Err(_) => HostHealth::StoreUnreachable.into(),
         }
     }
 
     /// Measures the free space, and reads from the store if `is_store_in_doubt`.
-    async fn check_health(&self, is_store_in_doubt: bool) -> HostHealth {
+    async fn check_health(&self, is_store_in_doubt: bool) -> HostFaults {
         let check_store = async { !is_store_in_doubt || self.read_marker().await };
         let monitor = &self.health_monitor;
         let (is_disk_full, is_store_readable) = join(monitor.is_disk_full(), check_store).await;
         let now = self.runtime.now();
-        // Store faults take precedence, because such a host cannot save its sessions. `WriteDenied`
-        // follows `DiskStalled`, because placement expects such a host to complete a restore.
-        let health =
-            if !is_store_readable || monitor.is_store_a_copy(now, self.engine.get_store_id()) {
-                HostHealth::StoreUnreachable
-            } else if !is_disk_full && monitor.is_disk_stalled(now) {
-                HostHealth::DiskStalled
-            } else if monitor.write_access.get_denial().is_some() {
-                HostHealth::WriteDenied
-            } else if monitor.write_access.are_puts_stalled() {
-                HostHealth::StoreUnreachable
-            } else if is_disk_full {
-                HostHealth::DiskFull
-            } else {
-                HostHealth::Healthy
-            };
-        let mut recorded_health = monitor.health.lock();
-        if std::mem::replace(&mut *recorded_health, health) != health {
-            self.link.set_health(health);
-            tracing::warn!(%health, "host health changed");
+        let is_denied = monitor.write_access.get_denial().is_some();
+        let is_store_unreachable = !is_store_readable
+            || monitor.is_store_a_copy(now, self.engine.get_store_id())
+            || (!is_denied && monitor.write_access.are_puts_stalled());
+        let findings = [
+            (HostHealth::StoreUnreachable, is_store_unreachable),
+            (HostHealth::WriteDenied, is_denied),
+            // A write to a full disk can block too.
+            (HostHealth::DiskStalled, !is_disk_full && monitor.is_disk_stalled(now)),
+            (HostHealth::DiskFull, is_disk_full),
+        ];
+        let faults = findings
+            .into_iter()
+            .filter_map(|(fault, is_present)| is_present.then_some(fault))
+            .collect();
+        let mut recorded_faults = monitor.faults.lock();
+        if std::mem::replace(&mut *recorded_faults, faults) != faults {
+            self.link.set_health(faults);
+            tracing::warn!(health = %faults, "host health changed");
         }
-        health
+        faults
     }
 
     async fn read_marker(&self) -> bool {
@@ -220,8 +236,7 @@ pub(crate) async fn watch_health(host: Arc<Host>) {
             || after.uploaded_bytes > before.uploaded_bytes;
         let has_work = after.requests > before.requests
             || before.uploads_in_flight + before.restores_in_flight > 0;
-        let is_unhealthy =
-            host.get_health() != HostHealth::Healthy || host.engine.is_marker_unconfirmed();
+        let is_unhealthy = !host.get_faults().is_empty() || host.engine.is_marker_unconfirmed();
         host.check_health(is_unhealthy || (has_work && !has_progress)).await;
     }
 }

@@ -6,7 +6,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{HostHealth, VmKey};
+use sandplane_lifecycle::{HostFaults, VmKey};
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, GetHostEvidence,
     GetTrustedStoreId, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
@@ -74,7 +74,7 @@ fn get_recipient<'a>(
 async fn answer_probe(
     State(registered): State<Registered>,
     Message(probe): Message<ProbeHost>,
-) -> Result<Message<HostHealth>, ApiError> {
+) -> Result<Message<HostFaults>, ApiError> {
     let host = get_recipient(&registered, &probe.recipient)?;
     Ok(Message(host.answer_probe(probe).await))
 }

@@ -8,7 +8,7 @@ use axum::routing::post;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::{HostHealth, HostId};
+use sandplane_lifecycle::{HostFaults, HostId};
 use sandplane_protocol::Token;
 use sandplane_protocol::node::{ProbeHost, VerifyHost};
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -51,7 +51,7 @@ impl SyntheticFleet {
         Router::new()
             .route(
                 ProbeHost::PATH,
-                post(async |_: Message<ProbeHost>| Message(HostHealth::Healthy)),
+                post(async |_: Message<ProbeHost>| Message(HostFaults::default())),
             )
             .route(
                 VerifyHost::PATH,

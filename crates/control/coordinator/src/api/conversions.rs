@@ -149,6 +149,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
         is_draining: host.is_draining(),
         is_shutdown_drain: host.is_shutdown_drain(),
         health: host.health(),
+        faults: host.faults().iter().collect(),
         vm_count: host.vm_count() - host.count_unconfirmed_vms(),
         unconfirmed_vm_count: host.count_unconfirmed_vms(),
     }

@@ -133,7 +133,7 @@ fn list_host_problems(hosts: &[Host]) -> Vec<Problem> {
         ));
     }
     for &health in HostHealth::ALL.iter().filter(|&&health| health != HostHealth::Healthy) {
-        let names = describe_hosts(hosts, |host| is_live(host) && host.health == health);
+        let names = describe_hosts(hosts, |host| is_live(host) && host.faults.contains(&health));
         problems.extend(names.map(|names| describe_health(health, &names)));
     }
     problems

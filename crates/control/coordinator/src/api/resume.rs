@@ -89,7 +89,7 @@ pub(super) async fn resume_session(
 ) -> Result<Response, ApiError> {
     let api::ResumeSession { allow_rollback, epoch, host } = request;
     let request = ResumeRequest {
-        options: ResumeOptions { allow_rollback, epoch, host },
+        options: ResumeOptions { allow_rollback, epoch, host, candidates: Vec::new() },
         eviction_count: parse_eviction_count(&headers)?,
         request_id: parse_request_id(&headers)?,
         may_defer_drain: false,

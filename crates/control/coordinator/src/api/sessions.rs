@@ -75,6 +75,7 @@ pub(super) async fn create_session(
         disk_bytes,
         metadata,
         max_unsaved_age,
+        candidates: Vec::new(),
     };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         reserve_wait(&node, &id, Priority::Restore)?;

@@ -25,7 +25,7 @@ use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_protocol::{ApiError, ErrorCode, require_host_token, require_token};
 
-pub(crate) use self::table::{HostContact, HostStreams};
+pub(crate) use self::table::HostStreams;
 use crate::handle::{ClusterHandle, get_cluster_id};
 use crate::node::Node;
 

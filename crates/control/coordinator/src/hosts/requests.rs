@@ -127,7 +127,13 @@ async fn commit_reports(
     commit_for_host(
         node,
         sender,
-        Command::Host(HostCommand::Report { host, incarnation, unix_millis, reports }),
+        Command::Host(HostCommand::Report {
+            host,
+            incarnation,
+            unix_millis,
+            reports,
+            candidates: Default::default(),
+        }),
     )
     .await
 }

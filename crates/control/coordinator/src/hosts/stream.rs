@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{AssignmentUpdate, HostHealth, Instant, Intent, LogIndex};
+use sandplane_lifecycle::{AssignmentUpdate, HostFaults, Instant, Intent, LogIndex};
 use sandplane_protocol::host_stream::{
     HostMessage, HostProgress, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR,
     ReplicaMessage,
@@ -192,7 +192,7 @@ async fn serve_stream(
         is_connected: true,
         applied_index,
         archived_index: sent.archived_index,
-        health: HostHealth::default(),
+        faults: HostFaults::default(),
     };
     let stream = Arc::new(OpenStream {
         identity,
@@ -283,7 +283,7 @@ async fn receive_messages(
                 node.changes.notify_sessions(&node.host_streams.record_bindings(stream, bindings));
             }
             HostMessage::Open { .. } => return Err(StreamEnd::UnexpectedMessage),
-            HostMessage::Health(health) => stream.contact.lock().health = health,
+            HostMessage::Health(faults) => stream.contact.lock().faults = faults,
             HostMessage::ChallengeResult(nonce, result) => {
                 if let Some(caller) = stream.challenges.lock().remove(&nonce) {
                     caller.send(result).ok();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    ClusterState, Epoch, HostHealth, HostId, LogIndex, Session, SessionId, StoreId,
+    ClusterState, Epoch, HostFaults, HostId, LogIndex, Session, SessionId, StoreId,
 };
 use sandplane_protocol::ApiError;
 use sandplane_protocol::host_stream::ReplicaMessage;
@@ -28,7 +28,7 @@ pub(crate) struct HostContact {
     pub(crate) applied_index: LogIndex,
     /// The latest archived index that the host has acknowledged.
     pub(crate) archived_index: LogIndex,
-    pub(crate) health: HostHealth,
+    pub(crate) faults: HostFaults,
 }
 
 struct HostEntry {

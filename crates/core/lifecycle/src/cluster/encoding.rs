@@ -13,13 +13,14 @@ use sandplane_encoding::Numbered;
 use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::placement::{AvailableHosts, RebalancingBudget};
+use super::placement::AvailableHosts;
 use super::session::records::StoredRecord;
 use super::session::tombstones::Removals;
 use super::{
     ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, archive,
     catalog, recovery, store,
 };
+use crate::legacy::placement::RebalancingBudget;
 use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, legacy};
 
 /// The first value of the state. Format versions 2 to 4 have one of 0 to 3 there.

@@ -38,7 +38,7 @@ use self::integrity::VerificationKey;
 pub use self::integrity::command::IntegrityCommand;
 pub use self::outcome::{Accepted, Effect, Outcome, Refusal};
 pub use self::placement::command::PlacementCommand;
-use self::placement::{AvailableHosts, HostRing, RebalancingBudget, TemplateHosts};
+use self::placement::{AvailableHosts, HostRing, TemplateHosts};
 pub use self::recovery::command::RecoveryCommand;
 pub use self::recovery::record_hint::RecordHint;
 pub use self::recovery::replay::ReplayStep;
@@ -56,6 +56,7 @@ use self::session::tombstones::Removals;
 pub use self::session::{SavedSnapshot, Session, SessionSpec, StartFailure};
 pub use self::store::command::StoreCommand;
 pub use self::store::{BindingBasis, InvalidTimelineId, StoreId};
+use crate::legacy::placement::RebalancingBudget;
 use crate::{ClusterId, HostId, LogIndex, SessionId, SessionState, TemplateName};
 
 /// Every session, host and template. The maps are persistent, so a clone takes constant time.

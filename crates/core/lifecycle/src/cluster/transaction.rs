@@ -4,8 +4,8 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use super::placement::RebalancingBudget;
 use super::{Accepted, ClusterState, Effect, Host, Refusal, ResumeStage, Session};
+use crate::legacy::placement::RebalancingBudget;
 use crate::{EventCause, HostId, LogIndex, SessionId, SessionState};
 
 pub(crate) struct Transaction<'a> {
@@ -16,7 +16,7 @@ pub(crate) struct Transaction<'a> {
     pub(crate) cause: EventCause,
     /// Whether the VMs of the sessions that are stored from now on wait until this entry is archived.
     pub(crate) delays_vms: bool,
-    /// The budget after the placements so far. It is stored with their sessions.
+    /// Before rules version 5, the budget after the placements so far. It is stored with their sessions.
     pub(crate) rebalancing_budget: Cell<RebalancingBudget>,
 }
 

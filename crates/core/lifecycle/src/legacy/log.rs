@@ -40,7 +40,7 @@ define_frozen_enum! {
             SessionCommand::ApproveCollection { session, epoch, saved },
         RegisterHost(registration: Registration) => HostCommand::Register(registration.into()),
         Report(host: HostId, incarnation: Incarnation, unix_millis: i64, reports: Vec<VmReport>) =>
-            HostCommand::Report { host, incarnation, unix_millis, reports: convert_all(reports) },
+            HostCommand::Report { host, incarnation, unix_millis, reports: convert_all(reports), candidates: BTreeMap::new() },
         SetDraining(host: HostId, generation: Generation, is_draining: bool) =>
             HostCommand::SetDraining { host, generation, is_draining },
         ConfirmLost(host: HostId, incarnation: Incarnation) =>
@@ -63,7 +63,7 @@ define_frozen_enum! {
         ClearTemplateDamage(name: TemplateName, index: LogIndex) =>
             CatalogCommand::ClearTemplateDamage(name, index),
         SetHostHealth(host: HostId, incarnation: Incarnation, health: HostHealth) =>
-            PlacementCommand::SetHostHealth { host, incarnation, health },
+            PlacementCommand::SetHostHealth { host, incarnation, faults: health.into() },
         MoveRestore(session: SessionId, vm: VmId, targets: Vec<HostId>) =>
             PlacementCommand::MoveRestore { session, vm, targets },
         RemoveRecords(ids: Vec<SessionId>) => SessionCommand::RemoveRecords(ids),

@@ -45,6 +45,7 @@ macro_rules! define_frozen_enum {
 
 mod command;
 mod log;
+pub(crate) mod placement;
 mod session;
 mod state;
 mod store;

@@ -179,7 +179,7 @@ define_frozen_struct! {
         rollback_epoch: Option<Epoch>,
     } => session::StartingVm {
         let base = Self::from_required(placement);
-        Self { pinned_host, refusing_hosts, placement_count, rollback_epoch, ..base }
+        Self { pinned_host, legacy_refusing_hosts: refusing_hosts, legacy_placement_count: placement_count, rollback_epoch, ..base }
     }
 }
 
@@ -261,8 +261,8 @@ define_frozen_struct! {
         adopted_vm: Option<VmId>,
         awaited_vm: Option<Placement>,
         deferred_retirements: Vec<Placement>,
-        move_count: u32,
-        left_hosts: Vec<HostId>,
+        _move_count: u32,
+        _left_hosts: Vec<HostId>,
         unsavable_vm: Option<VmId>,
         unsavable_verification: Option<(LogIndex, SnapshotId)>,
         last_rollback: Option<Rollback>,
@@ -286,10 +286,8 @@ define_frozen_struct! {
         extension.recovery.last_rollback = last_rollback;
         extension.integrity.unsavable_vm = unsavable_vm;
         extension.integrity.unsavable_verification = unsavable_verification;
-        extension.placement.move_count = move_count;
-        extension.placement.left_hosts = left_hosts;
-        extension.placement.rollback_retry_host = rollback_retry_host;
-        extension.placement.failed_hosts = failed_hosts;
+        extension.placement.legacy.rollback_retry_host = rollback_retry_host;
+        extension.placement.legacy.failed_hosts = failed_hosts;
         extension
     }
 }

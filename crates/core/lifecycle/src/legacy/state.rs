@@ -11,9 +11,10 @@ use serde::Deserialize;
 use serde::de::{self, SeqAccess};
 
 use super::log::VmInventory;
+use super::placement::RebalancingBudget;
 use super::session::{Session, StoredRecord, Template};
 use crate::cluster::encoding::{Header, read_part};
-use crate::cluster::placement::{AvailableHosts, RebalancingBudget};
+use crate::cluster::placement::AvailableHosts;
 use crate::cluster::session::tombstones::Removals;
 use crate::{
     CallId, Capacity, ClusterId, ClusterState, Generation, HostHealth, HostId, Incarnation, Lease,
@@ -57,7 +58,7 @@ impl Preamble {
     fn merge_header(mut self, header: Version2Header) -> Header {
         let hosts = header.hosts.into_iter().map(|(id, host)| {
             let health = self.health.remove(&id).unwrap_or_default();
-            let mut host = crate::Host { health, ..host.into() };
+            let mut host = crate::Host { faults: health.into(), ..host.into() };
             if let Some(fields) = self.host_fields.remove(&id) {
                 fields.move_into(&mut host);
             }
@@ -189,7 +190,7 @@ struct Version4HostFields {
     silences: BTreeMap<Incarnation, (Generation, Duration)>,
     reported_sessions: OrdSet<SessionId>,
     masked_fault: Option<HostHealth>,
-    is_health_inherited: bool,
+    _is_health_inherited: bool,
 }
 
 impl Version4HostFields {
@@ -203,7 +204,6 @@ impl Version4HostFields {
         host.silences = self.silences;
         host.recovery.deferred_retirement_count = self.deferred_retirement_count;
         host.recovery.reported_sessions = self.reported_sessions;
-        host.placement.masked_fault = self.masked_fault;
-        host.placement.is_health_inherited = self.is_health_inherited;
+        host.placement.legacy_masked_fault = self.masked_fault;
     }
 }

@@ -61,7 +61,13 @@ fn commands_beyond_the_limits_are_refused() {
             "url",
         ),
         (
-            Command::Host(HostCommand::Report { host, incarnation, unix_millis: 0, reports }),
+            Command::Host(HostCommand::Report {
+                host,
+                incarnation,
+                unix_millis: 0,
+                reports,
+                candidates: Default::default(),
+            }),
             "reports",
         ),
         (fixture.create_report("a", VmEvent::RestoreFailed(failure)), "message"),
@@ -126,7 +132,10 @@ fn create_command(rng: &mut ChaCha8Rng, fixture: &Fixture) -> Command {
         Command::Placement(PlacementCommand::SetHostHealth {
             host: parse_name(host),
             incarnation: fixture.get_host(host).incarnation(),
-            health: choose_item(rng, [HostHealth::Healthy, HostHealth::Unresponsive]),
+            faults: HostFaults::from(choose_item(
+                rng,
+                [HostHealth::Healthy, HostHealth::Unresponsive],
+            )),
         }),
         Command::Placement(PlacementCommand::MoveRestore {
             session: get_session_id(),

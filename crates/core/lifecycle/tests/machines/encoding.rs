@@ -16,7 +16,11 @@ fn create_state() -> ClusterState {
     fixture.register_host("b");
     fixture.commit(IntegrityCommand::RequestVerification(get_session_id()));
     let (incarnation, health) = (fixture.get_host("b").incarnation(), HostHealth::DiskFull);
-    fixture.commit(PlacementCommand::SetHostHealth { host: parse_name("b"), incarnation, health });
+    fixture.commit(PlacementCommand::SetHostHealth {
+        host: parse_name("b"),
+        incarnation,
+        faults: health.into(),
+    });
     fixture.state
 }
 
@@ -60,7 +64,8 @@ fn backup_with_any_changed_byte_is_refused_or_recovers_without_a_panic() {
             continue;
         }
         state.mark_restored();
-        let mut fixture = Fixture { state, index: LogIndex(1 << 36) };
+        let mut fixture =
+            Fixture { scheduler: Default::default(), state, index: LogIndex(1 << 36) };
         let lease_duration = Timeouts::default().lease_duration;
         fixture.commit(RecoveryCommand::Recover(RecoveryStep::Begin {
             unix_micros: 0,

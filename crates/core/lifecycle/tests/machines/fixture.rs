@@ -23,12 +23,14 @@ pub(crate) fn create_request(id: &str) -> NewSession {
         disk_bytes: None,
         metadata: BTreeMap::new(),
         max_unsaved_age: None,
+        candidates: Vec::new(),
     }
 }
 
 pub(crate) struct Fixture {
     pub(crate) state: ClusterState,
     pub(crate) index: LogIndex,
+    pub(crate) scheduler: sandplane_scheduler::Scheduler,
 }
 
 impl Fixture {
@@ -38,7 +40,11 @@ impl Fixture {
     }
 
     pub(crate) fn with_rules(version: RulesVersion) -> Self {
-        let mut fixture = Self { state: ClusterState::default(), index: LogIndex(0) };
+        let mut fixture = Self {
+            state: ClusterState::default(),
+            index: LogIndex(0),
+            scheduler: Default::default(),
+        };
         fixture
             .state
             .apply(TERM, fixture.index, Command::UpgradeRules(version))
@@ -66,7 +72,9 @@ impl Fixture {
 
     pub(crate) fn apply(&mut self, command: impl Into<Command>) -> Outcome {
         self.index = self.index.next();
-        self.state.apply(TERM, self.index, command.into()).0
+        let mut command = command.into();
+        self.scheduler.add_candidates(&self.state, self.index, &mut command);
+        self.state.apply(TERM, self.index, command).0
     }
 
     pub(crate) fn commit(&mut self, command: impl Into<Command>) -> Accepted {
@@ -156,6 +164,7 @@ impl Fixture {
             incarnation,
             unix_millis: 0,
             reports: vec![report],
+            candidates: Default::default(),
         })
     }
 
@@ -244,7 +253,12 @@ impl Fixture {
 pub(crate) fn create_rollback(epoch: u64) -> Command {
     Command::Session(SessionCommand::Resume(
         get_session_id(),
-        ResumeOptions { allow_rollback: true, epoch: Some(Epoch(epoch)), host: None },
+        ResumeOptions {
+            allow_rollback: true,
+            epoch: Some(Epoch(epoch)),
+            host: None,
+            candidates: Vec::new(),
+        },
         None,
     ))
 }

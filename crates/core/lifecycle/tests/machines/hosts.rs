@@ -178,7 +178,11 @@ fn vm_follows_the_lease_of_the_incarnation_that_last_reported_it() {
     fixture.assert_no_effect(registration.clone()).unwrap();
     fixture.assert_no_effect(old_report).unwrap_err();
 
-    let mut unreported = Fixture { state: fixture.state.clone(), index: fixture.index };
+    let mut unreported = Fixture {
+        scheduler: Default::default(),
+        state: fixture.state.clone(),
+        index: fixture.index,
+    };
     unreported.commit(old_expiry.clone());
     unreported.assert_state(Unreachable, 2);
     assert_eq!(unreported.get_host("a").state(), HostState::Ready);

@@ -156,7 +156,7 @@ fn create_abandoned_rollback(health: HostHealth) -> Fixture {
         fixture.commit(PlacementCommand::SetHostHealth {
             host: parse_name(host),
             incarnation,
-            health,
+            faults: HostFaults::from(health),
         });
     }
     fixture.commit(fixture.create_verdict(Intact));
@@ -182,14 +182,13 @@ fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() 
         let mut fixture = create_abandoned_rollback(health);
         untried_host.into_iter().for_each(|host| fixture.register_host(host));
         let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
-        let options = ResumeOptions { allow_rollback: true, epoch, host };
+        let options = ResumeOptions { allow_rollback: true, epoch, host, candidates: Vec::new() };
         fixture.commit(SessionCommand::Resume(get_session_id(), options, None));
         if health != Healthy && expected_host == "c" {
             fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));
         }
         let session = fixture.get_session();
         assert_eq!(session.host(), Some(&parse_name(expected_host)), "{health}, {untried_host:?}");
-        assert_eq!(session.has_rollback_failed_on(&parse_name("b")), expected_host == "c");
         fixture.report(expected_host, VmEvent::Restored);
         assert_eq!(fixture.get_session().rollback_count(), 1);
     }
@@ -206,7 +205,7 @@ fn retry_of_an_abandoned_rollback_prefers_a_recovered_host_to_an_unhealthy_one()
         fixture.commit(PlacementCommand::SetHostHealth {
             host: parse_name("b"),
             incarnation,
-            health,
+            faults: HostFaults::from(health),
         });
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
         assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
@@ -238,7 +237,7 @@ fn retry_of_a_rollback_that_no_host_completed_prefers_a_healthy_host() {
         fixture.commit(PlacementCommand::SetHostHealth {
             host: parse_name("c"),
             incarnation,
-            health,
+            faults: HostFaults::from(health),
         });
         fixture.commit(create_rollback(fixture.get_session().epoch().0));
         assert_eq!(fixture.get_session().host(), Some(&parse_name("b")), "{health}");
@@ -400,7 +399,11 @@ fn unsavable_vm_of_an_unavailable_host_is_awaited_until_that_host_is_lost() {
     fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
     fixture.report("a", VmEvent::Unsavable);
     let get_reason = |it: &Fixture| it.state.get_dead_reason(&it.get_session());
-    let mut restarted = Fixture { state: fixture.state.clone(), index: fixture.index };
+    let mut restarted = Fixture {
+        scheduler: Default::default(),
+        state: fixture.state.clone(),
+        index: fixture.index,
+    };
     restarted.register_host("a");
     fixture.degrade_lease("a", LeaseState::Expired);
     for fixture in [&mut fixture, &mut restarted] {

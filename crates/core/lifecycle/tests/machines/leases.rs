@@ -206,7 +206,11 @@ fn lease_that_begins_without_a_grant_is_timed() {
 #[test]
 fn lease_of_an_earlier_release_does_not_expire_before_the_host_is_lost() {
     let create_upgraded_cluster = || {
-        let mut fixture = Fixture { state: ClusterState::default(), index: LogIndex(0) };
+        let mut fixture = Fixture {
+            state: ClusterState::default(),
+            index: LogIndex(0),
+            scheduler: Default::default(),
+        };
         fixture.commit(Command::UpgradeRules(RulesVersion::Version3));
         fixture.commit(fixture.create_registration("a"));
         fixture.commit(SessionCommand::Create(create_request("s"), None));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use sandplane_lifecycle::*;
+use sandplane_scheduler::{list_move_targets, should_move_to};
 use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
@@ -96,7 +97,11 @@ fn update_has_only_the_assignments_that_changed() {
 
 fn set_health(fixture: &mut Fixture, host: &str, health: HostHealth) {
     let incarnation = fixture.get_host(host).incarnation();
-    fixture.commit(PlacementCommand::SetHostHealth { host: parse_name(host), incarnation, health });
+    fixture.commit(PlacementCommand::SetHostHealth {
+        host: parse_name(host),
+        incarnation,
+        faults: health.into(),
+    });
 }
 
 fn create_move(fixture: &Fixture, target: &str) -> Command {
@@ -130,6 +135,7 @@ fn registration_keeps_a_store_or_disk_fault_until_the_host_is_healthy() {
     for fault in [WriteDenied, StoreUnreachable, DiskStalled] {
         for (version, observations, expected) in [
             (RulesVersion::Version3, &[fault][..], Healthy),
+            (RulesVersion::LATEST, &[fault], fault),
             (RulesVersion::Version4, &[fault], fault),
             (RulesVersion::Version4, &[fault, Unresponsive], fault),
             (RulesVersion::Version4, &[fault, Healthy, Unresponsive], Healthy),
@@ -222,12 +228,20 @@ fn hung_host_does_not_take_the_last_placement_of_every_retry() {
         }
         fixture.resume().unwrap();
         for _ in 0..3 {
-            assert!(!fixture.get_session().has_last_placement_skipped(&parse_name("d")));
+            assert!(should_move_to(
+                &fixture.get_session(),
+                HostHealth::DiskFull.into(),
+                &parse_name("d")
+            ));
             fail_current_restore(&mut fixture);
         }
         assert_eq!(get_host_name(&fixture, "s"), expected_host);
         if expected_host == "e" {
-            assert!(fixture.get_session().has_last_placement_skipped(&parse_name("d")));
+            assert!(!should_move_to(
+                &fixture.get_session(),
+                HostHealth::DiskFull.into(),
+                &parse_name("d")
+            ));
             fixture.commit(create_move(&fixture, "d"));
         }
         fail_current_restore(&mut fixture);
@@ -303,7 +317,7 @@ fn fail_create(fixture: &mut Fixture, kind: RestoreFailureKind) -> BTreeSet<Stri
 
 #[test]
 fn create_avoids_the_hosts_on_which_an_earlier_one_ran_out_of_placements() {
-    for version in [RulesVersion::Version3, RulesVersion::Version4] {
+    for version in [RulesVersion::Version3, RulesVersion::Version4, RulesVersion::LATEST] {
         for kind in [RestoreFailureKind::Other, RestoreFailureKind::DamagedRead] {
             let mut fleet = Fleet::new(version, 1);
             fleet.add_hosts("h", 9);
@@ -318,7 +332,7 @@ fn create_avoids_the_hosts_on_which_an_earlier_one_ran_out_of_placements() {
 #[test]
 fn failed_create_marks_no_host_if_none_is_untried_or_its_template_is_damaged() {
     for (host_count, is_damage_confirmed) in [(4, false), (9, true)] {
-        let mut fleet = Fleet::new(RulesVersion::Version4, 1);
+        let mut fleet = Fleet::new(RulesVersion::LATEST, 1);
         fleet.add_hosts("h", host_count);
         if is_damage_confirmed {
             fleet.fixture.commit(CatalogCommand::ReportTemplateDamage(parse_name("t0")));
@@ -330,11 +344,11 @@ fn failed_create_marks_no_host_if_none_is_untried_or_its_template_is_damaged() {
 
 #[test]
 fn hosts_that_a_restore_has_left_are_its_last_targets() {
-    let mut fleet = Fleet::new(RulesVersion::Version4, 0);
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 0);
     fleet.add_hosts("h", 3);
     let fixture = &mut fleet.fixture;
     let list_targets = |fixture: &Fixture, may_return| {
-        let hosts = fixture.state.list_move_targets(&fixture.get_session(), 0, may_return);
+        let hosts = list_move_targets(&fixture.state, &fixture.get_session(), 0, may_return);
         hosts
             .iter()
             .map(|host| host.id().to_string())
@@ -379,7 +393,7 @@ fn resume_without_a_host_unpins_a_restore_unless_it_may_be_a_late_duplicate() {
     assert_eq!(outcome, Err(Refusal::LaterEviction(eviction_count)));
     fixture.commit(create_resume(eviction_count));
     fixture.commit(create_move(&fixture, "a"));
-    assert_eq!(fixture.get_session().move_count(), 1);
+    assert_eq!(fixture.get_session().count_attempts(AttemptOutcome::Moved), 1);
 }
 
 #[test]
@@ -431,7 +445,11 @@ struct Fleet {
 
 impl Fleet {
     fn new(version: RulesVersion, template_count: usize) -> Self {
-        let mut fixture = Fixture { state: ClusterState::default(), index: LogIndex(0) };
+        let mut fixture = Fixture {
+            state: ClusterState::default(),
+            index: LogIndex(0),
+            scheduler: Default::default(),
+        };
         fixture.commit(Command::UpgradeRules(version));
         for number in 0..template_count {
             let name: TemplateName = parse_name(&format!("t{number}"));
@@ -483,7 +501,7 @@ impl Fleet {
 
 #[test]
 fn templates_concentrate_on_few_hosts_while_the_load_stays_balanced() {
-    let [before, after] = [RulesVersion::Version2, RulesVersion::Version3].map(|version| {
+    let [before, after] = [RulesVersion::Version2, RulesVersion::LATEST].map(|version| {
         let mut fleet = Fleet::new(version, 41);
         fleet.add_hosts("h", 40);
         (0..40 * 48).for_each(|_| drop(fleet.start_session(true)));
@@ -505,7 +523,7 @@ fn small_cluster_spreads_one_template_over_all_hosts() {
 
 #[test]
 fn empty_hosts_do_not_attract_every_placement() {
-    let [before, after] = [RulesVersion::Version2, RulesVersion::Version3].map(|version| {
+    let [before, after] = [RulesVersion::Version2, RulesVersion::LATEST].map(|version| {
         let mut fleet = Fleet::new(version, 7);
         fleet.add_hosts("old", 50);
         (0..50 * 40).for_each(|_| drop(fleet.start_session(true)));
@@ -534,4 +552,52 @@ fn restores_do_not_queue_on_a_cache_when_the_rebalancing_budget_is_spent() {
     (0..600).for_each(|_| drop(fleet.start_session(false)));
     let max_count = fleet.fixture.state.hosts().map(Host::vm_count).max();
     assert_eq!(max_count, Some(4));
+}
+
+#[test]
+fn last_placement_on_a_host_without_space_returns_to_a_healthy_host() {
+    let mut fixture = create_idle_session_of_host_b();
+    ["c", "d"].into_iter().for_each(|host| fixture.register_host(host));
+    set_health(&mut fixture, "d", HostHealth::DiskFull);
+    fixture.resume().unwrap();
+    let failed_hosts = [(); 3].map(|()| fail_current_restore(&mut fixture));
+    assert_eq!(get_host_name(&fixture, "s"), "d");
+    fixture.report("d", create_restore_failure(RestoreFailureKind::NoSpace));
+    assert_eq!(fail_current_restore(&mut fixture), failed_hosts[0]);
+    assert_eq!(fixture.get_session().state(), SessionState::Idle);
+}
+
+#[test]
+fn commands_that_were_ranked_in_one_state_spread_over_all_hosts() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 0);
+    fleet.add_hosts("h", 100);
+    let Fixture { mut state, index, mut scheduler } = fleet.fixture;
+    let stale_state = state.clone();
+    for number in 1..=300 {
+        let mut command =
+            SessionCommand::Create(create_request(&format!("s{number}")), None).into();
+        scheduler.add_candidates(&stale_state, index, &mut command);
+        state.apply(TERM, LogIndex(index.0 + number), command).0.unwrap();
+    }
+    assert!(state.hosts().all(|host| host.vm_count() == 3));
+}
+
+#[test]
+fn host_with_an_unarchived_lease_ranks_below_a_busier_one() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 0);
+    fleet.add_hosts("old", 1);
+    fleet.fixture.apply(SessionCommand::Create(create_request("first"), None)).unwrap();
+    let index_before_lease = fleet.fixture.index;
+    fleet.add_hosts("new", 1);
+    let Fixture { state, index, mut scheduler } = fleet.fixture;
+    for (archived_index, expected_prefix) in [(index_before_lease, "old"), (index, "new")] {
+        let mut state = state.clone();
+        let request = create_request("s");
+        let id = request.id.clone();
+        let mut command = SessionCommand::Create(request, None).into();
+        scheduler.add_candidates(&state, archived_index, &mut command);
+        state.apply(TERM, index.next(), command).0.unwrap();
+        let host = state.get_session(&id).unwrap().host().unwrap().to_string();
+        assert!(host.starts_with(expected_prefix), "{host} at archived index {archived_index}");
+    }
 }

@@ -180,7 +180,11 @@ fn counter_floor_exceeds_every_stored_one_whatever_the_backup_and_the_clock() {
     for (backup, unix_micros) in
         [(&restored, UNIX_MICROS), (&restored, UNIX_MICROS), (&first_backup, 0)]
     {
-        let mut fixture = Fixture { state: backup.state.clone(), index: backup.index };
+        let mut fixture = Fixture {
+            scheduler: Default::default(),
+            state: backup.state.clone(),
+            index: backup.index,
+        };
         let floor = fixture.state.choose_counter_floor(unix_micros, stored_floor);
         assert!(floor >= stored_floor + (1 << 32), "{floor} after {stored_floor}");
         fixture.begin_recovery(floor);

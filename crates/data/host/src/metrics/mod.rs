@@ -30,7 +30,7 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         (
             "store_is_failing",
             "1 while the object store is unreachable or denies writes",
-            host.get_health().is_store_fault().into(),
+            host.get_faults().iter().any(|fault| fault.is_store_fault()).into(),
         ),
         (
             "oldest_put_age_seconds",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{select, try_join};
+use futures::future::{select, try_join3};
 use sandplane_lifecycle::{
     Assignment, Observation, RestoreFailure, RestoreFailureKind, SnapshotRef,
 };
@@ -18,6 +18,16 @@ use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
 use crate::vm::paging::start_paging;
 use crate::vm::records::keep_base_manifest;
+
+#[derive(Debug, thiserror::Error)]
+enum StartError {
+    #[error(
+        "the snapshot has {required_bytes} bytes of pages, but the host's disk has only {usable_bytes} available"
+    )]
+    NoSpace { required_bytes: u64, usable_bytes: u64 },
+    #[error(transparent)]
+    Restore(#[from] RestoreError),
+}
 
 /// Creates the VM and restores the snapshot that its assignment names.
 pub(crate) async fn restore_vm(
@@ -37,7 +47,8 @@ pub(crate) async fn restore_vm(
         Err(error) => {
             tracing::warn!(%session, %epoch, %error, "restore failed");
             let kind = match error {
-                RestoreError::Corrupt(_) => RestoreFailureKind::DamagedRead,
+                StartError::Restore(RestoreError::Corrupt(_)) => RestoreFailureKind::DamagedRead,
+                StartError::NoSpace { .. } => RestoreFailureKind::NoSpace,
                 _ => RestoreFailureKind::Other,
             };
             Observation::RestoreFailed(RestoreFailure::new(kind, error.to_string()))
@@ -49,13 +60,13 @@ async fn create_restored_vm(
     host: &Arc<Host>,
     slot: &Arc<VmSlot>,
     assignment: &Assignment,
-) -> Result<Arc<dyn Vm>, RestoreError> {
+) -> Result<Arc<dyn Vm>, StartError> {
     // The cache could supply a snapshot that is older than those in this host's store.
     if assignment.saved.is_some()
         && host.engine.is_marker_unconfirmed()
-        && !host.engine.read_cluster_marker().await?
+        && !host.engine.read_cluster_marker().await.map_err(RestoreError::from)?
     {
-        return Err(RestoreError::MarkerMissing);
+        return Err(RestoreError::MarkerMissing.into());
     }
     if let Some(saved) = assignment.saved.as_ref().filter(|_| assignment.is_verification_required)
         && !is_bug_planted("r22_rollback_skips_verification")
@@ -66,9 +77,8 @@ async fn create_restored_vm(
         (Some(snapshot), RestoreMode::Lazy) => {
             restore_lazily(host, slot, assignment, snapshot).await
         }
-        _ => {
-            restore_eagerly(host, slot, create_vm(host, slot, assignment).await?, assignment).await
-        }
+        _ => Ok(restore_eagerly(host, slot, create_vm(host, slot, assignment).await?, assignment)
+            .await?),
     }
 }
 
@@ -126,13 +136,20 @@ async fn restore_lazily(
     slot: &Arc<VmSlot>,
     assignment: &Assignment,
     snapshot: &SnapshotRef,
-) -> Result<Arc<dyn Vm>, RestoreError> {
+) -> Result<Arc<dyn Vm>, StartError> {
     let open = host.engine.open_snapshot(snapshot, assignment.template.as_ref());
     let open = host.measure_phase(RestorePhase::Manifest, open);
-    let (open_snapshot, vm) = try_join(open, create_vm(host, slot, assignment)).await?;
+    let (open_snapshot, vm, usable_bytes) =
+        try_join3(open, create_vm(host, slot, assignment), host.measure_usable_bytes().map(Ok))
+            .await?;
+    // The restore would complete, and the guest's reads would then wait for space.
+    let required_bytes = open_snapshot.count_own_bytes();
+    if let Some(usable_bytes) = usable_bytes.filter(|&bytes| bytes < required_bytes) {
+        return Err(StartError::NoSpace { required_bytes, usable_bytes });
+    }
     let Some(pager) = vm.get_pager() else {
         drop(open_snapshot);
-        return restore_eagerly(host, slot, vm, assignment).await;
+        return Ok(restore_eagerly(host, slot, vm, assignment).await?);
     };
     let manifest_copy = open_snapshot.get_manifest_copy();
     let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());

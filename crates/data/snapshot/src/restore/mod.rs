@@ -172,6 +172,11 @@ impl OpenSnapshot {
         }
     }
 
+    /// Returns the size of the session's own pages, without those of its template.
+    pub fn count_own_bytes(&self) -> u64 {
+        self.source.own_pages.len() * u64::from(self.manifest.geometry.page_bytes)
+    }
+
     /// Makes the new VM keep `lineage`.
     #[must_use]
     pub fn with_lineage(self, lineage: SessionLineage) -> Self {

@@ -186,6 +186,7 @@ impl Preloader {
                 memory_bytes: Some(size.memory_bytes),
                 disk_bytes: Some(size.disk_bytes),
                 metadata: Default::default(),
+                candidates: Vec::new(),
             },
             None,
         ))?;
@@ -236,6 +237,7 @@ impl Preloader {
             incarnation: INCARNATION,
             unix_millis: 0,
             reports: events.map(|event| VmReport { session: id.clone(), vm, epoch, event }).into(),
+            candidates: Default::default(),
         })
     }
 

@@ -1,52 +1,33 @@
-//! What the leader observes for placement: the health of hosts, and restores that do not advance.
+//! What the leader observes for placement: the faults of hosts, and restores that do not advance.
 //!
-//! A host is judged against other hosts that answer the same probe at the same time. So when the
-//! network, the store or the leader is slow for all, nothing moves.
+//! This sends the probes and commits their results. The decisions are in [`sandplane_scheduler`].
 
-mod adaptive_delay;
 mod health;
 mod moves;
 mod reachability;
 pub(crate) mod relay;
 mod search;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sandplane_lifecycle::{Host, HostHealth, HostId, PlacementCommand, SessionId, VmId};
+use parking_lot::Mutex;
+use sandplane_lifecycle::{Host, HostFaults, HostId, LogIndex, PlacementCommand, SessionId, VmId};
 use sandplane_protocol::node::ProbeHost;
+use sandplane_scheduler::health::{NO_ANSWER, merge_faults};
 
-pub(crate) use self::health::list_live_hosts;
-use crate::hosts::{HostContact, get_identity};
-use crate::node::Node;
+use self::relay::StreamState;
+use crate::gate::RecoveryGate;
+use crate::handle::ClusterHandle;
+use crate::hosts::{HostStreams, get_identity};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A host always has this long to answer, which covers the scheduling delays of a busy machine.
-const MIN_VERDICT_DELAY: Duration = Duration::from_millis(100);
-/// A host is unhealthy if its probe takes this many times as long as the fastest of other hosts.
-const SLOWNESS_FACTOR: u32 = 4;
-
-/// Runs the observers. They act only while this replica leads.
-pub(crate) async fn observe_hosts(node: Arc<Node>) {
-    futures::join!(
-        moves::move_stalled_restores(&node),
-        health::update_host_health(&node),
-        reachability::check_host_urls(&node)
-    );
-}
-
-/// Returns the state of `host`'s stream, if that is open and the host reports no problem on it.
-fn find_contact(node: &Node, host: &HostId) -> Option<HostContact> {
-    let contact = node.host_streams.get_contact(host);
-    contact.filter(|contact| contact.is_connected && contact.health == HostHealth::Healthy)
-}
-
-/// Returns whether `host` has acknowledged all of its assignments on such a stream, which may be another replica's.
-/// After a
-/// partition, a new connection can answer a probe while the stream is still stalled.
-fn is_stream_working(node: &Node, host: &Host) -> bool {
-    relay::get_stream_state(node, host)
-        .is_some_and(|it| it.health == HostHealth::Healthy && it.is_caught_up)
+/// The leader's view of the hosts during one term.
+struct Observer<'a> {
+    cluster: &'a ClusterHandle,
+    streams: &'a HostStreams,
+    gate: &'a dyn RecoveryGate,
+    /// The latest answers to [`relay::GetStreamStates`].
+    relayed_streams: Mutex<BTreeMap<HostId, StreamState>>,
 }
 
 /// What a probe asks a host about, besides its store and its free space.
@@ -56,28 +37,68 @@ struct ProbeScope {
     awaits_disk: bool,
 }
 
-/// Sends a [`ProbeHost`]. A host that does not answer within `timeout` is unresponsive.
-async fn probe_host(
-    node: &Node,
-    host: &Host,
-    ProbeScope { restoring_vm, awaits_disk }: ProbeScope,
-    timeout: Duration,
-) -> HostHealth {
-    let Ok(recipient) = node.read(|state| get_identity(state, host)) else {
-        return HostHealth::Unresponsive;
+/// Observes the hosts while this replica leads.
+pub(crate) async fn observe_hosts(
+    cluster: &ClusterHandle,
+    streams: &HostStreams,
+    gate: &dyn RecoveryGate,
+) {
+    let observe = |_| async move {
+        let observer = Observer { cluster, streams, gate, relayed_streams: Mutex::default() };
+        futures::join!(
+            moves::move_stalled_restores(&observer),
+            health::update_host_health(&observer),
+            reachability::check_host_urls(&observer)
+        );
     };
-    let probe = ProbeHost { recipient, restoring_vm, awaits_disk };
-    let reply = node.create_host_client(host.id()).call(host.url(), &probe, timeout).await;
-    reply.unwrap_or(HostHealth::Unresponsive)
+    cluster.run_while_leader(observe).await;
 }
 
-/// Commits `health` for the incarnation of `host`, unless the state has it. A failure is not
-/// retried, because the next observation repeats it.
-async fn record_health(node: &Node, host: &Host, health: HostHealth) {
-    if node.read(|state| state.get_host(host.id()).map(Host::health)) == Some(health) {
-        return;
+impl Observer<'_> {
+    /// Returns what `host` has acknowledged, if its stream is open and it reports no fault.
+    fn get_applied_index(&self, host: &HostId) -> Option<LogIndex> {
+        let contact = self.streams.get_contact(host)?;
+        (contact.is_connected && contact.faults.is_empty()).then_some(contact.applied_index)
     }
-    tracing::info!(host = %host.id(), %health, "host health changed");
-    let (host, incarnation) = (host.id().clone(), host.incarnation());
-    node.propose(PlacementCommand::SetHostHealth { host, incarnation, health }).await.ok();
+
+    /// Returns whether `host` has acknowledged all of its assignments on such a stream, which may be another
+    /// replica's. After a partition, a new connection can answer a probe while the stream is still stalled.
+    fn is_stream_working(&self, host: &Host) -> bool {
+        self.get_stream_state(host)
+            .is_some_and(|stream| stream.faults.is_empty() && stream.is_caught_up)
+    }
+
+    /// Sends a [`ProbeHost`]. A host that does not answer within `timeout` is unresponsive.
+    async fn probe_host(
+        &self,
+        host: &Host,
+        ProbeScope { restoring_vm, awaits_disk }: ProbeScope,
+        timeout: Duration,
+    ) -> HostFaults {
+        let Ok(recipient) = self.cluster.read(|state| get_identity(state, host)) else {
+            return NO_ANSWER;
+        };
+        let probe = ProbeHost { recipient, restoring_vm, awaits_disk };
+        let reply =
+            self.cluster.create_host_client(host.id()).call(host.url(), &probe, timeout).await;
+        reply.unwrap_or(NO_ANSWER)
+    }
+
+    /// Commits an observation of the incarnation of `host`, unless the state has it. A failure is not
+    /// retried, because the next observation repeats it.
+    async fn record_faults(&self, host: &Host, observed: HostFaults) {
+        let recorded = self
+            .cluster
+            .read(|state| state.get_host(host.id()).map(Host::faults))
+            .unwrap_or_default();
+        let faults = merge_faults(recorded, observed);
+        if faults != recorded {
+            tracing::info!(host = %host.id(), health = %faults, "host health changed");
+            let (host, incarnation) = (host.id().clone(), host.incarnation());
+            self.cluster
+                .propose(PlacementCommand::SetHostHealth { host, incarnation, faults })
+                .await
+                .ok();
+        }
+    }
 }

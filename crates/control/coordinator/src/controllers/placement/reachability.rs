@@ -9,10 +9,10 @@ use sandplane_lifecycle::{Host, HostHealth, LeaseState};
 use sandplane_protocol::node::VerifyHost;
 use sandplane_protocol::rpc::RpcError;
 use sandplane_runtime::TransportError;
+use sandplane_scheduler::health::{NO_ANSWER, PROBE_TIMEOUT};
 
-use super::{PROBE_TIMEOUT, is_stream_working, record_health};
+use super::Observer;
 use crate::hosts::get_identity;
-use crate::node::Node;
 
 const BATCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the TLS handshakes of the leader. A larger fleet takes several intervals.
@@ -22,14 +22,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Checks the URLs of the live hosts in batches, while this replica leads. The answer of an unhealthy
 /// host serves only as evidence that the leader's network works.
-pub(super) async fn check_host_urls(node: &Node) {
+pub(super) async fn check_host_urls(observer: &Observer<'_>) {
     let mut start_index = 0;
     loop {
-        node.runtime.sleep(BATCH_INTERVAL).await;
-        if node.replica.leader_term().is_none() {
+        observer.cluster.runtime.sleep(BATCH_INTERVAL).await;
+        if !observer.cluster.is_leader() {
             continue;
         }
-        let state = node.read(Clone::clone);
+        let state = observer.cluster.read(Clone::clone);
         let hosts: Vec<_> =
             state.hosts().filter(|host| host.lease().state == LeaseState::Live).collect();
         // The batch wraps around, so that the last host is not compared only with itself.
@@ -38,18 +38,18 @@ pub(super) async fn check_host_urls(node: &Node) {
             batch.take(hosts.len().min(MAX_BATCH_LENGTH)).map(|&it| it.clone()).collect();
         start_index = start_index % hosts.len().max(1) + batch.len();
         drop(state);
-        check_batch(node, &batch).await;
+        check_batch(observer, &batch).await;
     }
 }
 
-async fn check_batch(node: &Node, hosts: &[Host]) {
-    let results = join_all(hosts.iter().map(|host| check_url(node, host))).await;
+async fn check_batch(observer: &Observer<'_>, hosts: &[Host]) {
+    let results = join_all(hosts.iter().map(|host| check_url(observer, host))).await;
     let has_any_answered = results.iter().any(|it| matches!(it, Ok(()) | Err(RpcError::Remote(_))));
     let record_result = async |(host, result): (&Host, Result<(), RpcError>)| {
         let Err(error) = result else { return };
         // If no host answers, the leader's network may be at fault. But certificates expire together.
         let is_insecure = matches!(error, RpcError::Transport(TransportError::Insecure(_)));
-        let is_in_use = node.read(|state| {
+        let is_in_use = observer.cluster.read(|state| {
             state.get_host(host.id()).is_some_and(|it| {
                 it.lease().state == LeaseState::Live && it.health() == HostHealth::Healthy
             })
@@ -57,29 +57,29 @@ async fn check_batch(node: &Node, hosts: &[Host]) {
         if (has_any_answered || is_insecure)
             && is_in_use
             && host.health() == HostHealth::Healthy
-            && is_stream_working(node, host)
+            && observer.is_stream_working(host)
         {
             tracing::warn!(host = %host.id(), url = host.url(), %error, "the host's URL does not work");
-            record_health(node, host, HostHealth::Unresponsive).await;
+            observer.record_faults(host, NO_ANSWER).await;
         }
     };
     join_all(hosts.iter().zip(results).map(record_result)).await;
 }
 
 /// Fails if no attempt is accepted by the agent of `host`.
-async fn check_url(node: &Node, host: &Host) -> Result<(), RpcError> {
+async fn check_url(observer: &Observer<'_>, host: &Host) -> Result<(), RpcError> {
     for _ in 1..ATTEMPT_COUNT {
-        if send_health_request(node, host).await.is_ok() {
+        if send_health_request(observer, host).await.is_ok() {
             return Ok(());
         }
-        node.runtime.sleep(RETRY_DELAY).await;
+        observer.cluster.runtime.sleep(RETRY_DELAY).await;
     }
-    send_health_request(node, host).await
+    send_health_request(observer, host).await
 }
 
-async fn send_health_request(node: &Node, host: &Host) -> Result<(), RpcError> {
-    let recipient = node.read(|state| get_identity(state, host))?;
+async fn send_health_request(observer: &Observer<'_>, host: &Host) -> Result<(), RpcError> {
+    let recipient = observer.cluster.read(|state| get_identity(state, host))?;
     let request = VerifyHost { recipient, checks_write_access: false };
-    let client = node.create_host_client(host.id());
+    let client = observer.cluster.create_host_client(host.id());
     client.call_and_close(host.url(), &request, PROBE_TIMEOUT).await.map(drop)
 }

@@ -6,44 +6,42 @@ use std::time::Duration;
 use futures::future::{self, BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use sandplane_lifecycle::{Host, HostHealth, HostId};
+use sandplane_lifecycle::{Host, HostFaults, HostId};
+use sandplane_scheduler::health::{MIN_VERDICT_DELAY, NO_ANSWER, PROBE_TIMEOUT, SLOWNESS_FACTOR};
 
-use super::{
-    MIN_VERDICT_DELAY, PROBE_TIMEOUT, ProbeScope, SLOWNESS_FACTOR, probe_host, record_health,
-};
-use crate::node::Node;
+use super::{Observer, ProbeScope};
 
 pub(super) struct Search<'a> {
-    node: &'a Node,
+    observer: &'a Observer<'a>,
     has_started: bool,
     /// Each yields its host, the reply and the reply's latency.
-    probes: FuturesUnordered<BoxFuture<'a, (HostId, HostHealth, Duration)>>,
+    probes: FuturesUnordered<BoxFuture<'a, (HostId, HostFaults, Duration)>>,
     /// The probed hosts, as unresponsive until they answer.
-    candidates: BTreeMap<HostId, (Host, HostHealth)>,
+    candidates: BTreeMap<HostId, (Host, HostFaults)>,
     /// The latency of the first healthy reply.
     latency: Option<Duration>,
 }
 
 impl<'a> Search<'a> {
-    pub(super) fn new(node: &'a Node) -> Self {
+    pub(super) fn new(observer: &'a Observer<'a>) -> Self {
         let (has_started, probes, candidates, latency) = Default::default();
-        Self { node, has_started, probes, candidates, latency }
+        Self { observer, has_started, probes, candidates, latency }
     }
 
     /// Probes those of `hosts` that were not probed yet. With `awaits_disk`, a healthy reply also
     /// shows that a write to the host's disk has ended.
     pub(super) fn add_candidates(&mut self, hosts: Vec<Host>, awaits_disk: bool) {
         self.has_started = true;
-        let (node, sent_at) = (self.node, self.node.runtime.now());
+        let (observer, sent_at) = (self.observer, self.observer.cluster.runtime.now());
         for host in hosts {
             if self.candidates.contains_key(host.id()) {
                 continue;
             }
-            self.candidates.insert(host.id().clone(), (host.clone(), HostHealth::Unresponsive));
+            self.candidates.insert(host.id().clone(), (host.clone(), NO_ANSWER));
             let probe = async move {
                 let scope = ProbeScope { restoring_vm: None, awaits_disk };
-                let health = probe_host(node, &host, scope, PROBE_TIMEOUT).await;
-                (host.id().clone(), health, node.runtime.now() - sent_at)
+                let faults = observer.probe_host(&host, scope, PROBE_TIMEOUT).await;
+                (host.id().clone(), faults, observer.cluster.runtime.now() - sent_at)
             };
             self.probes.push(probe.boxed());
         }
@@ -59,16 +57,16 @@ impl<'a> Search<'a> {
 
     /// Returns the hosts that have answered that they are healthy.
     pub(super) fn list_targets(&self) -> Vec<HostId> {
-        let targets = self.candidates.iter().filter(|(_, it)| it.1 == HostHealth::Healthy);
+        let targets = self.candidates.iter().filter(|(_, (_, faults))| faults.is_empty());
         targets.map(|(id, _)| id.clone()).collect()
     }
 
     /// Receives replies until the first healthy one, and returns its latency. Returns `None` once
     /// every probe has ended. Cancelling it loses no reply.
     pub(super) async fn receive_replies(&mut self) -> Option<Duration> {
-        while let Some((id, health, latency)) = self.probes.next().await {
-            self.candidates.entry(id).and_modify(|candidate| candidate.1 = health);
-            if health == HostHealth::Healthy && self.latency.is_none() {
+        while let Some((id, faults, latency)) = self.probes.next().await {
+            self.candidates.entry(id).and_modify(|candidate| candidate.1 = faults);
+            if faults.is_empty() && self.latency.is_none() {
                 return Some(*self.latency.insert(latency));
             }
         }
@@ -84,13 +82,13 @@ impl<'a> Search<'a> {
     }
 
     /// Waits for the remaining replies until they are much slower than the first healthy one, and
-    /// commits the health of the hosts without a healthy reply.
+    /// commits the faults of the hosts without a healthy reply.
     pub(super) async fn record_unhealthy_hosts(mut self) {
         let Some(latency) = self.latency else { return };
-        let node = self.node;
+        let observer = self.observer;
         let timeout = MIN_VERDICT_DELAY.max(latency * SLOWNESS_FACTOR);
-        node.runtime.timeout(timeout, self.receive_replies()).await.ok();
-        let hosts = self.candidates.values().filter(|(_, health)| *health != HostHealth::Healthy);
-        join_all(hosts.map(|(host, health)| record_health(node, host, *health))).await;
+        observer.cluster.runtime.timeout(timeout, self.receive_replies()).await.ok();
+        let hosts = self.candidates.values().filter(|(_, faults)| !faults.is_empty());
+        join_all(hosts.map(|(host, faults)| observer.record_faults(host, *faults))).await;
     }
 }

@@ -1,5 +1,6 @@
 //! The commands on hosts, their leases and their reports.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_encoding::Numbered;
@@ -7,8 +8,9 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    CallId, Capacity, ClusterState, EventCause, Generation, HostId, Incarnation, LeaseId,
-    LeaseState, RecoveryPhase, Refusal, RulesVersion, Term, VmInventory, VmPlatform, VmReport,
+    CallId, Candidate, Capacity, ClusterState, EventCause, Generation, HostId, Incarnation,
+    LeaseId, LeaseState, RecoveryPhase, Refusal, RulesVersion, SessionId, Term, VmInventory,
+    VmPlatform, VmReport,
 };
 
 /// A command on hosts, their leases and their reports.
@@ -32,6 +34,9 @@ pub enum HostCommand {
         /// One event for each of some VMs.
         #[tag(4)]
         reports: Vec<VmReport>,
+        /// The hosts for the replacement of each VM whose restore has failed.
+        #[tag(10)]
+        candidates: BTreeMap<SessionId, Vec<Candidate>>,
     },
     /// Records what a host has said about its VMs that have no assignment.
     #[tag(3)]
@@ -106,8 +111,8 @@ impl HostCommand {
     ) -> Result<(), Refusal> {
         match self {
             Self::Register(registration) => transaction.register_host(registration),
-            Self::Report { host, incarnation, unix_millis, reports } => {
-                transaction.apply_reports(&host, incarnation, unix_millis, reports)
+            Self::Report { host, incarnation, unix_millis, reports, candidates } => {
+                transaction.apply_reports(&host, incarnation, unix_millis, reports, &candidates)
             }
             Self::ReportInventory { host, incarnation, inventory } => {
                 transaction.record_inventory(&host, incarnation, inventory)

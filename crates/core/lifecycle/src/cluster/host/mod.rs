@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::placement::{self, HostLoad};
 use super::{CallId, VmInventory, recovery};
 use crate::{
-    Assignment, AssignmentUpdate, Capacity, Generation, HostHealth, HostId, HostState, Incarnation,
-    Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize,
+    Assignment, AssignmentUpdate, Capacity, Generation, HostFaults, HostHealth, HostId, HostState,
+    Incarnation, Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize,
 };
 
 /// How long a lease has been silent, in ascending order.
@@ -103,7 +103,7 @@ pub struct Host {
     #[tag(skip)]
     pub(crate) restore_count: u64,
     #[tag(14)]
-    pub(crate) health: HostHealth,
+    pub(crate) faults: HostFaults,
     #[tag(15)]
     pub(crate) placement: placement::HostFields,
     #[tag(16)]
@@ -173,9 +173,14 @@ impl Host {
         self.is_draining || self.get_inventory().is_some_and(|it| it.is_shutting_down)
     }
 
-    /// Returns whether it can carry out restores, as last observed.
+    /// Returns its faults, as last observed.
+    pub fn faults(&self) -> HostFaults {
+        self.faults
+    }
+
+    /// Returns the most severe of its faults, or `healthy`.
     pub fn health(&self) -> HostHealth {
-        self.health
+        self.faults.to_health()
     }
 
     /// Returns the number of VMs that are neither destroyed nor lost, with or without an assignment.

@@ -9,8 +9,8 @@ use sandplane_testpoint::is_bug_planted;
 use crate::cluster::session::{Contact, Eviction};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Generation, Host, HostHealth, HostId, Incarnation, Lease, LeaseId, LeaseState, Refusal,
-    Registration, Session, VmSize,
+    AttemptOutcome, Generation, Host, HostHealth, HostId, Incarnation, Lease, LeaseId, LeaseState,
+    Refusal, Registration, Session, VmSize,
 };
 
 impl Transaction<'_> {
@@ -63,7 +63,7 @@ impl Transaction<'_> {
                         host.expects_unassigned_vms()
                             || self.state.is_incarnation_before_restore(host.incarnation)
                     }),
-            health: if is_disk_full { HostHealth::DiskFull } else { HostHealth::Healthy },
+            faults: is_disk_full.then_some(HostHealth::DiskFull).into_iter().collect(),
             ..Host::from_required(id.clone(), capacity, VmSize { memory_bytes: 0, disk_bytes: 0 })
         };
         let Some(previous) = previous else {
@@ -74,9 +74,7 @@ impl Transaction<'_> {
         };
         host.leases.extend(&previous.leases);
         host.restore_count = previous.restore_count;
-        if let Some(fault) = previous.get_persistent_fault().filter(|_| self.has_version4_rules()) {
-            host.inherit_fault(fault);
-        }
+        self.inherit_faults(&mut host, previous);
         host.upgraded_incarnation = previous.upgraded_incarnation;
         host.drain_claim = previous.drain_claim;
         host.silences = previous.silences.clone();
@@ -270,7 +268,7 @@ impl Transaction<'_> {
 
     fn move_starting_vm(&self, session: &mut Session, host: &HostId, cause: &str) {
         if session.starting.as_ref().is_some_and(|vm| vm.placement.host == *host) {
-            self.replace_starting_vm(session, cause);
+            self.replace_starting_vm(session, AttemptOutcome::Interrupted, cause, &[]);
         }
     }
 }

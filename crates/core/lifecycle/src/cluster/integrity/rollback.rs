@@ -54,8 +54,9 @@ impl Transaction<'_> {
         if !self.state.has_version5_rules() {
             let vm = self.abandon_starting_vm(session, cause);
             // A retry on a host with corrupt reads would make the snapshot suspect again.
-            if let Some(vm) = vm.filter(|vm| !vm.refusing_hosts.is_empty()) {
-                session.extension_mut().placement.rollback_retry_host = Some(vm.placement.host);
+            if let Some(vm) = vm.filter(|vm| !vm.legacy_refusing_hosts.is_empty()) {
+                session.extension_mut().placement.legacy.rollback_retry_host =
+                    Some(vm.placement.host);
             }
         } else if session.saved().is_some_and(SavedSnapshot::is_corrupt) {
             self.abandon_starting_vm(session, cause);

@@ -4,7 +4,7 @@ use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, EventCause, HostHealth, HostId, Incarnation, Refusal, SessionId, VmId};
+use crate::{ClusterState, EventCause, HostFaults, HostId, Incarnation, Refusal, SessionId, VmId};
 
 /// A command on the health of hosts and the placement of restores.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -18,9 +18,9 @@ pub enum PlacementCommand {
         /// The incarnation that was observed.
         #[tag(2)]
         incarnation: Incarnation,
-        /// The observation.
+        /// All that the host has.
         #[tag(3)]
-        health: HostHealth,
+        faults: HostFaults,
     },
     /// Moves a restore that no request pinned to another host.
     #[tag(2)]
@@ -40,8 +40,8 @@ pub enum PlacementCommand {
 impl PlacementCommand {
     pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
         match self {
-            Self::SetHostHealth { host, incarnation, health } => {
-                transaction.set_host_health(&host, incarnation, health)
+            Self::SetHostHealth { host, incarnation, faults } => {
+                transaction.set_host_health(&host, incarnation, faults)
             }
             Self::MoveRestore { session, vm, targets } => {
                 transaction.move_restore(&session, vm, &targets)

@@ -2,33 +2,23 @@
 
 use sandplane_encoding::Numbered;
 
-use crate::{HostHealth, HostId};
+use super::RestoreAttempt;
+use crate::{HostHealth, legacy};
 
 /// Part of each session's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct SessionFields {
-    /// Number of times that the open restore was moved.
+    /// The restores that did not complete since a VM of the session last ran, the oldest first.
     #[tag(1)]
-    pub(crate) move_count: u32,
-    /// The hosts from which it was moved, the latest first.
+    pub(crate) attempts: Vec<RestoreAttempt>,
     #[tag(2)]
-    pub(crate) left_hosts: Vec<HostId>,
-    /// The host that completed the restore of an abandoned rollback after others had failed it, until
-    /// it fails one or a VM of the session runs.
-    #[tag(3)]
-    pub(crate) rollback_retry_host: Option<HostId>,
-    /// The hosts that have failed an unpinned restore since a VM of the session last ran, the latest first.
-    #[tag(4)]
-    pub(crate) failed_hosts: Vec<HostId>,
+    pub(crate) legacy: legacy::placement::SessionFields,
 }
 
 /// Part of each host's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct HostFields {
-    /// The store or disk fault that another unhealthy `health`, such as `unresponsive`, has replaced.
+    /// Before rules version 5 a host had one fault, and this is the persistent one that it replaced.
     #[tag(1)]
-    pub(crate) masked_fault: Option<HostHealth>,
-    /// Whether `health` was observed under an earlier incarnation.
-    #[tag(2)]
-    pub(crate) is_health_inherited: bool,
+    pub(crate) legacy_masked_fault: Option<HostHealth>,
 }

@@ -43,12 +43,12 @@ impl AvailableHosts {
     }
 
     /// Returns a few hosts with their slot shares, which are the lowest, in ascending order.
-    pub(super) fn list_least_loaded(&self) -> impl Iterator<Item = &(u64, HostId)> {
+    pub(crate) fn list_least_loaded(&self) -> impl Iterator<Item = &(u64, HostId)> {
         self.by_slot_share.iter().take(LEAST_LOADED_CANDIDATE_COUNT)
     }
 
     /// Returns every host with `memory_bytes` free, in descending order of free memory.
-    pub(super) fn list_most_free(&self, memory_bytes: u64) -> impl Iterator<Item = &HostId> {
+    pub(crate) fn list_most_free(&self, memory_bytes: u64) -> impl Iterator<Item = &HostId> {
         let hosts = self.by_free_memory.iter().rev();
         hosts.take_while(move |(free_bytes, _)| *free_bytes >= memory_bytes).map(|(_, id)| id)
     }
@@ -77,7 +77,7 @@ impl HostRing {
     }
 
     /// Returns every member once, from a position that `seed` selects.
-    pub(super) fn list_from(&self, seed: u64) -> impl Iterator<Item = &HostId> {
+    pub(crate) fn list_from(&self, seed: u64) -> impl Iterator<Item = &HostId> {
         let start = (crc32fast::hash(&seed.to_le_bytes()), None);
         let entries = self.0.range(start.clone()..).chain(self.0.range(..start));
         entries.filter_map(|((_, id), _)| id.as_ref())
@@ -111,7 +111,7 @@ impl TemplateHosts {
     }
 
     /// Returns the hosts of `session`'s template, from a position that `seed` selects.
-    pub(super) fn list_from(
+    pub(crate) fn list_from(
         &self,
         session: &Session,
         seed: u64,

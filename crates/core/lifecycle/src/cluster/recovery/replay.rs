@@ -356,7 +356,7 @@ impl Transaction<'_> {
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             // If it has never run, the next agent reports it as unassigned.
             session.starting = None;
-            session.clear_moves();
+            session.clear_restore_attempts();
             match replay.latest_vms.get(&session.id) {
                 Some(vm) => self.adopt_latest_vm(&mut session, vm),
                 None if has_all_witnesses || session.deleted_at_epoch.is_some() => {}

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase, Refusal,
-    ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+    Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase,
+    Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
 };
 
 /// A command on sessions and their records.
@@ -193,6 +193,9 @@ pub struct NewSession {
     /// See [`crate::Session::max_unsaved_age`].
     #[tag(6)]
     pub max_unsaved_age: Option<Duration>,
+    /// The hosts for a new VM, as ranked by the proposer.
+    #[tag(10)]
+    pub candidates: Vec<Candidate>,
 }
 
 /// Parameters of [`SessionCommand::Resume`].
@@ -207,4 +210,7 @@ pub struct ResumeOptions {
     /// The only host on which a new VM may start.
     #[tag(3)]
     pub host: Option<HostId>,
+    /// The hosts for a new VM, as ranked by the proposer.
+    #[tag(10)]
+    pub candidates: Vec<Candidate>,
 }

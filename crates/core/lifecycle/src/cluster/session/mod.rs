@@ -130,10 +130,11 @@ pub(crate) struct StartingVm {
     pub(crate) placement: Placement,
     #[tag(2)]
     pub(crate) pinned_host: Option<HostId>,
+    /// This and the next field are used only before rules version 5.
     #[tag(3)]
-    pub(crate) refusing_hosts: Vec<HostId>,
+    pub(crate) legacy_refusing_hosts: Vec<HostId>,
     #[tag(4)]
-    pub(crate) placement_count: u32,
+    pub(crate) legacy_placement_count: u32,
     /// The epoch at which a client accepted the rollback that this VM carries out.
     #[tag(5)]
     pub(crate) rollback_epoch: Option<Epoch>,

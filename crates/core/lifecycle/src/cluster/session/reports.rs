@@ -1,5 +1,6 @@
 //! Events that hosts report. One that is outdated or duplicated changes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -8,9 +9,9 @@ use super::{Contact, Eviction, Placement};
 use crate::cluster::recovery::MAX_ISSUED_EPOCH;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Epoch, HostId, Incarnation, Integrity, LeaseState, Refusal, RestoreFailure, RestoreFailureKind,
-    RulesVersion, SavedSnapshot, Session, SnapshotBasis, SnapshotOrigin, SnapshotPurpose,
-    SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
+    Candidate, Epoch, HostId, Incarnation, Integrity, LeaseState, Refusal, RestoreFailure,
+    RestoreFailureKind, RulesVersion, SavedSnapshot, Session, SessionId, SnapshotBasis,
+    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
 };
 
 impl Transaction<'_> {
@@ -20,6 +21,7 @@ impl Transaction<'_> {
         incarnation: Incarnation,
         unix_millis: i64,
         reports: Vec<VmReport>,
+        candidates: &BTreeMap<SessionId, Vec<Candidate>>,
     ) -> Result<(), Refusal> {
         self.state.require_host(host)?.check_incarnation(incarnation)?;
         for report in reports {
@@ -43,10 +45,11 @@ impl Transaction<'_> {
                 self.handle_unassigned_vm(&mut session, reporter, contents);
             } else {
                 self.record_template_suspicion(&session, &report.event);
-                if let Some(vm) = session.starting.as_ref().filter(|vm| vm.placement == reporter) {
-                    self.record_restore_failures(&session, vm, &report.event);
+                if session.starting.as_ref().is_some_and(|vm| vm.placement == reporter) {
+                    self.record_restore_failures(&session, &report.event);
                 }
-                self.apply_event(&mut session, reporter, report, unix_millis);
+                let candidates = candidates.get(&id).map(Vec::as_slice).unwrap_or_default();
+                self.apply_event(&mut session, reporter, report, unix_millis, candidates);
             }
             self.store_session(session);
             if is_stale && self.effect.sessions.len() == change_count {
@@ -107,6 +110,7 @@ impl Transaction<'_> {
         reporter: Placement,
         report: VmReport,
         unix_millis: i64,
+        candidates: &[Candidate],
     ) {
         let is_starting = session.starting.as_ref().is_some_and(|vm| vm.placement == reporter);
         let is_activated =
@@ -116,7 +120,7 @@ impl Transaction<'_> {
         match report.event {
             VmEvent::Restored if is_starting => self.activate(session),
             VmEvent::RestoreFailed(failure) if is_starting => {
-                self.handle_restore_failure(session, &failure)
+                self.handle_restore_failure(session, &failure, candidates)
             }
             VmEvent::Present if is_activated && is_current => self.adopt(session, reporter),
             VmEvent::Located if is_activated && is_current && self.is_lease_covered(session) => {
@@ -210,8 +214,7 @@ impl Transaction<'_> {
         }
         session.set_activated_vm(starting.placement, self.index(), starting.rollback_epoch);
         session.set_template_suspect(self.state.has_damaged_template(session));
-        session.clear_moves();
-        session.clear_failed_hosts();
+        session.clear_restore_attempts();
         session.was_activated = true;
         session.has_lost_vm = false;
         if session.extension().recovery.unrecorded_capture.is_some() {
@@ -221,12 +224,16 @@ impl Transaction<'_> {
         session.start_failure = None;
     }
 
-    fn handle_restore_failure(&self, session: &mut Session, failure: &RestoreFailure) {
+    fn handle_restore_failure(
+        &self,
+        session: &mut Session,
+        failure: &RestoreFailure,
+        candidates: &[Candidate],
+    ) {
         match failure.kind {
-            RestoreFailureKind::Other => {}
-            // The snapshot was verified after the abandoned attempt. Another verification would
-            // abandon this one too, and so would each retry while the host's reads are corrupt.
-            RestoreFailureKind::DamagedRead if self.is_retrying_failed_host(session) => {}
+            RestoreFailureKind::Other | RestoreFailureKind::NoSpace => {}
+            RestoreFailureKind::DamagedRead
+                if !self.state.has_version5_rules() && self.is_retrying_failed_host(session) => {}
             RestoreFailureKind::DamagedRead if !is_bug_planted("r20_host_read_is_verdict") => {
                 session.request_verification(self.index());
             }
@@ -235,13 +242,7 @@ impl Transaction<'_> {
                 return session.mark_corrupt(self.index());
             }
         }
-        if self.has_version4_rules() {
-            session.record_failed_host();
-        }
-        if let Some(vm) = &mut session.starting {
-            vm.refusing_hosts.push(vm.placement.host.clone());
-        }
-        self.replace_starting_vm(session, &failure.message);
+        self.replace_starting_vm(session, failure.kind.into(), &failure.message, candidates);
     }
 
     /// Returns whether the lease that the activated VM follows ends no later than that of its host's
@@ -273,7 +274,7 @@ impl Transaction<'_> {
                 session.attempt = session.attempt.next();
             }
             session.clear_unsavable_vm();
-            session.clear_failed_hosts();
+            session.clear_restore_attempts();
         }
     }
 

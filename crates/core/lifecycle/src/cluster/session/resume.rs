@@ -172,7 +172,7 @@ impl Transaction<'_> {
             session.clear_deferred_drain();
         }
         let Some(vm) = &mut session.activated else {
-            return self.start_vm(session, options.host, None);
+            return self.start_vm(session, options.host, &options.candidates, None);
         };
         if vm.eviction.is_some() {
             // The new epoch voids the eviction's completion, which may be in flight.
@@ -199,7 +199,7 @@ impl Transaction<'_> {
             return Err(Refusal::NothingSaved);
         }
         self.check_rollback_target(session)?;
-        self.start_vm(session, options.host, options.epoch)?;
+        self.start_vm(session, options.host, &options.candidates, options.epoch)?;
         self.require_host_verification(session);
         Ok(())
     }

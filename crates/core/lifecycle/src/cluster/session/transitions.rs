@@ -8,14 +8,14 @@ use sandplane_testpoint::is_bug_planted;
 use super::{Contact, Eviction};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Attempt, Epoch, Generation, LogIndex, NewSession, Refusal, RulesVersion, Session, SessionId,
-    SessionSpec, SessionState, Timeouts, VmSize,
+    Attempt, ClusterState, Epoch, Generation, LogIndex, NewSession, Refusal, RulesVersion, Session,
+    SessionId, SessionSpec, SessionState, Timeouts, VmSize,
 };
 
 impl Transaction<'_> {
     pub(crate) fn create_session(
         &mut self,
-        request: NewSession,
+        mut request: NewSession,
         lookup_index: Option<LogIndex>,
     ) -> Result<(), Refusal> {
         let id = request.id.clone();
@@ -26,7 +26,8 @@ impl Transaction<'_> {
             return deleted.check_not_dead();
         }
         let max_unsaved_age = request.max_unsaved_age;
-        let spec = self.resolve_spec(request)?;
+        let candidates = std::mem::take(&mut request.candidates);
+        let spec = self.state.resolve_spec(request)?;
         let mut session = match record {
             Some(existing) if existing.exists() => {
                 if *existing.spec != spec {
@@ -52,29 +53,10 @@ impl Transaction<'_> {
             session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
         }
         session.set_max_unsaved_age(max_unsaved_age)?;
-        self.start_vm(&mut session, None, None)?;
+        self.start_vm(&mut session, None, &candidates, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
         Ok(())
-    }
-
-    fn resolve_spec(&self, request: NewSession) -> Result<SessionSpec, Refusal> {
-        let find_template =
-            |name| self.state.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
-        let template = request.template.map(find_template).transpose()?;
-        let default_size = template.as_ref().map_or(VmSize::DEFAULT, |template| template.size);
-        let size = VmSize {
-            memory_bytes: request.memory_bytes.unwrap_or(default_size.memory_bytes),
-            disk_bytes: request.disk_bytes.unwrap_or(default_size.disk_bytes),
-        };
-        validate_size(size)?;
-        if let Some(template) = template.as_ref().filter(|template| template.size != size) {
-            return Err(Refusal::InvalidSize(format!(
-                "template {} requires memory_bytes {} and disk_bytes {}",
-                template.name, template.size.memory_bytes, template.size.disk_bytes
-            )));
-        }
-        Ok(SessionSpec { size, template, metadata: request.metadata })
     }
 
     pub(crate) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
@@ -156,6 +138,27 @@ impl Transaction<'_> {
             session.is_unverified = false;
             Ok(())
         })
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn resolve_spec(&self, request: NewSession) -> Result<SessionSpec, Refusal> {
+        let find_template =
+            |name| self.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
+        let template = request.template.map(find_template).transpose()?;
+        let default_size = template.as_ref().map_or(VmSize::DEFAULT, |template| template.size);
+        let size = VmSize {
+            memory_bytes: request.memory_bytes.unwrap_or(default_size.memory_bytes),
+            disk_bytes: request.disk_bytes.unwrap_or(default_size.disk_bytes),
+        };
+        validate_size(size)?;
+        if let Some(template) = template.as_ref().filter(|template| template.size != size) {
+            return Err(Refusal::InvalidSize(format!(
+                "template {} requires memory_bytes {} and disk_bytes {}",
+                template.name, template.size.memory_bytes, template.size.disk_bytes
+            )));
+        }
+        Ok(SessionSpec { size, template, metadata: request.metadata })
     }
 }
 

@@ -34,7 +34,11 @@ fn eviction_of_an_unsavable_adopted_vm_ends_and_the_acceptance_returns_to_that_v
         assert_eq!(fixture.resume(), expected);
         assert_eq!(fixture.assert_no_effect(create_rollback(epoch.0 - 1)), expected);
 
-        let mut restarted = Fixture { state: fixture.state.clone(), index: fixture.index };
+        let mut restarted = Fixture {
+            scheduler: Default::default(),
+            state: fixture.state.clone(),
+            index: fixture.index,
+        };
         restarted.register_host("b");
         let refusal = restarted.assert_no_effect(create_rollback(epoch.0));
         assert_eq!(refusal, Err(Refusal::AwaitingVm(parse_name("b"))));
@@ -154,7 +158,11 @@ fn recovery_ends_only_when_each_host_with_a_lease_has_reported() {
     fixture.degrade_lease("a", LeaseState::Suspect);
     fixture.report_inventory("a", create_inventory(1, 1, false));
     assert_eq!(fixture.assert_no_effect(finish.clone()), Err(Refusal::StaleObservation));
-    let mut timed = Fixture { state: fixture.state.clone(), index: fixture.index };
+    let mut timed = Fixture {
+        scheduler: Default::default(),
+        state: fixture.state.clone(),
+        index: fixture.index,
+    };
     run_with_planted_bug("r14_adoption_ends_by_timer", || timed.commit(finish.clone()));
     fixture.report_inventory("a", create_inventory(2, 1, true));
     fixture.commit(finish);
@@ -188,7 +196,11 @@ fn rollback_waits_for_a_vm_that_does_not_answer_while_its_host_has_a_lease() {
         |it| it.degrade_lease("a", LeaseState::Expired),
     ];
     for end_wait in ends {
-        let mut fixture = Fixture { state: fixture.state.clone(), index: fixture.index };
+        let mut fixture = Fixture {
+            scheduler: Default::default(),
+            state: fixture.state.clone(),
+            index: fixture.index,
+        };
         end_wait(&mut fixture);
         fixture.accept_rollback();
     }

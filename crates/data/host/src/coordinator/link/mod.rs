@@ -24,7 +24,7 @@ use futures::future::select_ok;
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostHealth, Instant, LogIndex, LogStatus, SessionId, StoreId, Term,
+    AssignmentUpdate, Epoch, HostFaults, Instant, LogIndex, LogStatus, SessionId, StoreId, Term,
     Timeouts, VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
@@ -117,7 +117,7 @@ struct LinkState {
     foreign_indexes: BTreeSet<usize>,
     timeouts: Timeouts,
     applied_index: LogIndex,
-    health: HostHealth,
+    health: HostFaults,
     inventory: VmInventory,
     /// The bindings that the host serves and the log does not show yet.
     unconfirmed_bindings: BTreeMap<SlotKey, Epoch>,
@@ -173,7 +173,7 @@ impl CoordinatorLink {
             foreign_indexes: BTreeSet::new(),
             timeouts,
             applied_index: registration.update.index,
-            health: HostHealth::default(),
+            health: HostFaults::default(),
             inventory: VmInventory::default(),
             unconfirmed_bindings: BTreeMap::new(),
         };
@@ -228,7 +228,7 @@ impl CoordinatorLink {
     }
 
     /// Tells every replica of `health` if it has changed.
-    pub fn set_health(&self, health: HostHealth) {
+    pub fn set_health(&self, health: HostFaults) {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.health, health) != health {
             state.broadcast(&HostMessage::Health(health));
@@ -381,7 +381,7 @@ impl CoordinatorLink {
         let (stream, applied_index) =
             (ReplicaStream::open(self, index, stream_number), state.applied_index);
         stream.send(&HostMessage::Open { sender, stream_number, applied_index });
-        if state.health != HostHealth::default() {
+        if state.health != HostFaults::default() {
             stream.send(&HostMessage::Health(state.health));
         }
         if !state.unconfirmed_bindings.is_empty() {

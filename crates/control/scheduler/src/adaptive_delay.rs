@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// With these steps, the delay settles where one event in five is a false alarm.
 const INCREASE_FACTOR: f64 = 1.04;
@@ -11,24 +9,23 @@ const DECREASE_FACTOR: f64 = 0.99;
 
 /// A delay that follows the 80th percentile of an event's latency, and stays above a minimum. It
 /// needs no latencies, so it also learns from events whose end nobody observes.
-pub(super) struct AdaptiveDelay {
+pub(crate) struct AdaptiveDelay {
     minimum: Duration,
-    current: Mutex<Duration>,
+    current: Duration,
 }
 
 impl AdaptiveDelay {
-    pub(super) fn new(minimum: Duration) -> Self {
-        Self { minimum, current: Mutex::new(minimum) }
+    pub(crate) fn new(minimum: Duration) -> Self {
+        Self { minimum, current: minimum }
     }
 
-    pub(super) fn get(&self) -> Duration {
-        *self.current.lock()
+    pub(crate) fn get(&self) -> Duration {
+        self.current
     }
 
     /// Records whether the delay expired for an event of a healthy host.
-    pub(super) fn record(&self, is_false_alarm: bool) {
+    pub(crate) fn record(&mut self, is_false_alarm: bool) {
         let factor = if is_false_alarm { INCREASE_FACTOR } else { DECREASE_FACTOR };
-        let mut current = self.current.lock();
-        *current = current.mul_f64(factor).clamp(self.minimum, MAX_DELAY);
+        self.current = self.current.mul_f64(factor).clamp(self.minimum, MAX_DELAY);
     }
 }

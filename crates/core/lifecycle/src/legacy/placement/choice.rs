@@ -2,10 +2,8 @@
 //!
 //! It runs during replay, so a released version of it never changes (rule R24).
 
-use sandplane_testpoint::is_bug_planted;
-
-use super::index::HostLoad;
-use crate::{ClusterState, Host, HostHealth, HostId, RulesVersion, Session};
+use crate::cluster::placement::HostLoad;
+use crate::{ClusterState, Host, HostId, RulesVersion, Session};
 
 /// A session returns to its last host unless that host's cost exceeds the lowest by more than this.
 const MAX_LAST_HOST_IMBALANCE: u64 = HostLoad::ALL_SLOTS / 4;
@@ -57,23 +55,21 @@ pub(super) struct HostSearch<'a, 'b> {
 impl<'a> HostSearch<'a, '_> {
     /// Returns the host `id` if it can take the VM, whatever its health.
     pub(super) fn find_eligible(&self, id: &HostId) -> Option<&'a Host> {
-        let host = self.state.get_host(id).filter(|host| is_compatible(host, self.session));
-        host.filter(|it| it.has_capacity_for(self.session.spec.size) && !self.excluded.contains(id))
+        self.state
+            .get_host(id)
+            .filter(|host| host.can_start(self.session) && !self.excluded.contains(id))
     }
 
     fn find_in_class(&self, id: &HostId, is_healthy: bool) -> Option<&'a Host> {
-        self.find_eligible(id).filter(|host| (host.health == HostHealth::Healthy) == is_healthy)
+        self.find_eligible(id).filter(|host| host.faults.is_empty() == is_healthy)
     }
 
     /// Chooses a healthy host, or another if no healthy one can take the VM (rule R26).
     pub(super) fn choose_host(&self, budget: &mut RebalancingBudget) -> Option<&'a Host> {
-        if self.state.rules_version < RulesVersion::Version3 {
+        if self.state.rules_version() < RulesVersion::Version3 {
             return self.choose_host_version2();
         }
-        self.choose_in_class(true, budget).or_else(|| {
-            let may_use_unhealthy = !is_bug_planted("r26_unhealthy_host_is_ineligible");
-            self.choose_in_class(false, budget).filter(|_| may_use_unhealthy)
-        })
+        self.choose_in_class(true, budget).or_else(|| self.choose_in_class(false, budget))
     }
 
     fn choose_in_class(
@@ -89,7 +85,7 @@ impl<'a> HostSearch<'a, '_> {
         if last_host.is_some_and(|it| compute_cost(it) <= lowest_cost + MAX_LAST_HOST_IMBALANCE) {
             return last_host;
         }
-        let template_hosts = self.state.template_hosts.list_from(self.session, self.seed);
+        let template_hosts = self.state.list_template_hosts(self.session, self.seed).map(Host::id);
         let template_host =
             self.take_sample(template_hosts, is_healthy).min_by_key(|host| compute_cost(host));
         let max_cost = lowest_cost + lowest_cost / TEMPLATE_IMBALANCE_DIVISOR;
@@ -100,19 +96,9 @@ impl<'a> HostSearch<'a, '_> {
         Some(if cached.id == balanced.id || budget.try_spend() { balanced } else { cached })
     }
 
-    fn find_cheapest(&self, is_healthy: bool) -> Option<&'a Host> {
-        let hosts = self.state.get_available_hosts(is_healthy);
-        let mut cheapest: Option<(u64, &Host)> = None;
-        for (slot_share, id) in hosts.list_least_loaded() {
-            if cheapest.is_some_and(|(cost, _)| cost <= *slot_share) {
-                break;
-            }
-            let candidate = self.find_eligible(id).map(|host| (compute_cost(host), host));
-            cheapest = cheapest.into_iter().chain(candidate).min_by_key(|(cost, _)| *cost);
-        }
-        cheapest.map(|(_, host)| host).or_else(|| {
-            let mut most_free = hosts.list_most_free(self.session.spec.size.memory_bytes);
-            most_free.find_map(|id| self.find_eligible(id))
+    pub(super) fn find_cheapest(&self, is_healthy: bool) -> Option<&'a Host> {
+        self.state.find_least_loaded_host(self.session, is_healthy, |host| {
+            !self.excluded.contains(&host.id)
         })
     }
 
@@ -125,28 +111,13 @@ impl<'a> HostSearch<'a, '_> {
         ids.filter_map(move |id| self.find_in_class(id, is_healthy)).take(SAMPLE_LENGTH)
     }
 
-    /// Returns a sample of healthy hosts that can take the VM: those with its template make up half,
-    /// and the cheapest is among them, since a sample can miss the only host with room.
-    pub(super) fn list_alternatives(&self) -> Vec<&'a Host> {
-        let template_hosts = self.state.template_hosts.list_from(self.session, self.seed);
-        let template_hosts = self.take_sample(template_hosts, true).take(SAMPLE_LENGTH / 2);
-        let any_hosts = self.take_sample(self.state.host_ring.list_from(!self.seed), true);
-        let mut hosts: Vec<&Host> = Vec::new();
-        for host in template_hosts.chain(self.find_cheapest(true)).chain(any_hosts) {
-            if hosts.len() < SAMPLE_LENGTH && hosts.iter().all(|listed| listed.id != host.id) {
-                hosts.push(host);
-            }
-        }
-        hosts
-    }
-
     /// Returns the eligible host in `ids` with the lowest cost.
     pub(super) fn choose_among(&self, ids: &[HostId]) -> Option<&'a Host> {
         ids.iter().filter_map(|id| self.find_eligible(id)).min_by_key(|host| compute_cost(host))
     }
 
     fn choose_host_version2(&self) -> Option<&'a Host> {
-        let hosts = &self.state.available_hosts;
+        let hosts = self.state.get_available_hosts(true);
         let least_loaded = hosts.list_least_loaded().map(|(_, id)| id);
         let least_loaded = least_loaded
             .chain(hosts.list_most_free(self.session.spec.size.memory_bytes))
@@ -163,12 +134,4 @@ fn compute_slot_share(host: &Host) -> u64 {
 
 fn compute_cost(host: &Host) -> u64 {
     compute_slot_share(host) + host.restore_count * RESTORE_COST
-}
-
-pub(super) fn is_compatible(host: &Host, session: &Session) -> bool {
-    match (&host.platform, session.get_platform()) {
-        _ if session.is_platform_unknown() => true,
-        (Some(platform), Some(required)) => platform.can_run(required),
-        (platform, required) => platform.is_none() && required.is_none(),
-    }
 }
