@@ -13,6 +13,8 @@ use sandplane_runtime::{Request, Response};
 use crate::Adapter;
 use crate::error::E2bError;
 
+/// Some SDK versions refuse an API key without this prefix.
+pub const API_KEY_PREFIX: &str = "e2b_";
 const API_KEY_HEADER: HeaderName = HeaderName::from_static("x-api-key");
 
 /// What a sandbox's token opens.
@@ -64,10 +66,10 @@ impl Credentials {
             .expect("hexadecimal digits form a valid token")
     }
 
-    /// Accepts the key with or without the prefix `e2b_`, which some SDK versions require.
+    /// Accepts the key with or without [`API_KEY_PREFIX`].
     fn is_api_key(&self, text: &str) -> bool {
         self.api_key.matches(text)
-            || text.strip_prefix("e2b_").is_some_and(|rest| self.api_key.matches(rest))
+            || text.strip_prefix(API_KEY_PREFIX).is_some_and(|rest| self.api_key.matches(rest))
     }
 
     /// Removes the API key and the tokens of sandbox `id`. An application in the guest may use the

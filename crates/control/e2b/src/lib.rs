@@ -34,6 +34,7 @@ use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
 use crate::confirmation::PendingConfirmations;
+pub use crate::credentials::API_KEY_PREFIX;
 use crate::credentials::Credentials;
 use crate::error::E2bError;
 pub use crate::python::is_python_stream;

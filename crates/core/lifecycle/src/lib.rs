@@ -20,6 +20,7 @@ mod legacy;
 mod lineage;
 mod log_status;
 mod names;
+mod network_policy;
 mod snapshot;
 mod spec;
 mod states;
@@ -51,6 +52,9 @@ pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
 pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
+pub use network_policy::{
+    Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,
+};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, EventCause, HostHealth, HostState, SessionState};

@@ -179,11 +179,25 @@ impl VmPlatform {
     /// `_MODEL_COUNTcpu` instead.
     pub const ANY_CPU_SUFFIX: &str = "_anycpu";
 
-    /// Returns whether a host of this platform runs the sessions of a template of `required`.
+    /// Returns whether a host of this platform runs the sessions of a template of `required`. A host also
+    /// runs the earlier versions of its virtual hardware.
     pub fn can_run(&self, required: &Self) -> bool {
-        let prefix = self.as_str().strip_suffix(Self::ANY_CPU_SUFFIX);
-        let cpu = prefix.and_then(|prefix| required.as_str().strip_prefix(prefix));
-        self == required || cpu.is_some_and(|cpu| cpu.starts_with('_'))
+        let ((version, machine), (required_version, required_machine)) =
+            (self.split_hardware_version(), required.split_hardware_version());
+        let prefix = machine.strip_suffix(Self::ANY_CPU_SUFFIX);
+        let cpu = prefix.and_then(|prefix| required_machine.strip_prefix(prefix));
+        self == required
+            || (version >= required_version && cpu.is_some_and(|cpu| cpu.starts_with('_')))
+    }
+
+    /// Splits `qemuVERSION_REST` into `VERSION` and `_REST`. Any other name has version 0.
+    pub fn split_hardware_version(&self) -> (u32, &str) {
+        let split_name = |name: &'_ str| {
+            let index = name.find('_')?;
+            Some((name[..index].strip_prefix("qemu")?.parse().ok()?, index))
+        };
+        let (version, index) = split_name(self.as_str()).unwrap_or_default();
+        (version, &self.as_str()[index..])
     }
 
     /// Returns the number of virtual CPUs, if this is a template's platform.

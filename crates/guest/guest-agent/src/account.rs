@@ -14,6 +14,8 @@ use crate::error::{AgentError, IoContext, reject_argument};
 
 /// A request without a user name uses the first of these that exists.
 const DEFAULT_USER_NAMES: [&str; 2] = ["user", "root"];
+/// As under a container runtime, root needs no entry in the image.
+const DEFAULT_ROOT_ROW: &str = "root:x:0:0::/root:";
 
 /// The user that a request acts for.
 #[derive(Clone, Debug)]
@@ -23,6 +25,7 @@ pub(crate) struct Account {
     pub(crate) group_id: u32,
     pub(crate) supplementary_group_ids: Vec<u32>,
     pub(crate) home: PathBuf,
+    pub(crate) shell: String,
 }
 
 impl Account {
@@ -81,8 +84,10 @@ impl Accounts {
     }
 
     fn parse_account(&self, name: &str) -> Option<Account> {
-        let row = parse_rows(&self.passwd).find(|row| row[0] == name)?;
-        let [_, _, user_id, group_id, _, home, _] = row[..] else { return None };
+        let row = parse_rows(&self.passwd)
+            .chain(parse_rows(DEFAULT_ROOT_ROW))
+            .find(|row| row[0] == name)?;
+        let [_, _, user_id, group_id, _, home, shell] = row[..] else { return None };
         let supplementary_group_ids = parse_rows(&self.group)
             .filter(|row| row.get(3).is_some_and(|members| members.split(',').any(|it| it == name)))
             .filter_map(|row| row[2].parse().ok());
@@ -92,6 +97,7 @@ impl Accounts {
             group_id: group_id.parse().ok()?,
             supplementary_group_ids: supplementary_group_ids.collect(),
             home: home.into(),
+            shell: if shell.is_empty() { "/bin/sh" } else { shell }.to_owned(),
         })
     }
 

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::error::{AgentError, IoContext, reject_argument};
+use crate::image_environment::read_image_variables;
 use crate::state_directory::StateDirectory;
 
 const FILE_NAME: &str = "environment.json";
@@ -20,6 +22,7 @@ const MAX_TOTAL_BYTES: usize = 1 << 20;
 pub(crate) type Variables = BTreeMap<String, String>;
 
 pub(crate) struct Environment {
+    root: PathBuf,
     directory: StateDirectory,
     /// `None` until the file has been read. An unreadable file fails each command instead of the
     /// agent's start, so the file calls can still repair it.
@@ -27,11 +30,18 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub(crate) fn new(directory: StateDirectory) -> Self {
-        Self { directory, variables: Mutex::default() }
+    pub(crate) fn new(root: &Path, directory: StateDirectory) -> Self {
+        Self { root: root.to_owned(), directory, variables: Mutex::default() }
     }
 
-    pub(crate) fn load_variables(&self) -> Result<MappedMutexGuard<'_, Variables>, AgentError> {
+    /// Returns the image's variables, and over them the sandbox's.
+    pub(crate) fn read_all_variables(&self) -> Result<Variables, AgentError> {
+        let mut variables = read_image_variables(&self.root);
+        variables.extend(self.load_variables()?.clone());
+        Ok(variables)
+    }
+
+    fn load_variables(&self) -> Result<MappedMutexGuard<'_, Variables>, AgentError> {
         let mut variables = self.variables.lock();
         if variables.is_none() {
             let path = self.directory.get_path().join(FILE_NAME);

@@ -19,6 +19,7 @@ mod early_response;
 mod environment;
 mod error;
 mod files;
+mod image_environment;
 mod login_shell;
 mod oom_score;
 mod ports;
@@ -105,7 +106,7 @@ pub fn create_router(root: &Path, store: Option<CommandStore>) -> io::Result<Rou
     login_shell::install_profile_script(root);
     let agent = Agent {
         accounts_directory: root.join("etc"),
-        environment: Environment::new(state_directory.clone()),
+        environment: Environment::new(root, state_directory.clone()),
         state_directory,
         processes: ProcessTable::new(store)?,
     };

@@ -17,6 +17,7 @@ mod supervisor;
 mod relay;
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -38,6 +39,11 @@ pub const DATA_PORT_NAME: &str = "sandplane.data";
 pub const AGENT_PATH: &str = "agent";
 /// Directory of the initramfs whose kernel modules are loaded in the order of their names.
 pub const MODULE_DIRECTORY: &str = "modules";
+/// The file with a template's environment variables, as a JSON object. Process 1 copies it from the
+/// initramfs to `/run`.
+pub const TEMPLATE_ENVIRONMENT_NAME: &str = "sandplane-environment.json";
+/// The host name of every guest.
+pub const HOST_NAME: &str = "sandbox";
 /// One more stream ends the whole connection, so a host admits far fewer. The guest also counts
 /// streams that the host has closed, until the agent has read them.
 const MAX_STREAM_COUNT: usize = 4096;
@@ -60,13 +66,29 @@ pub struct Handshake {
     pub entropy: [u8; 32],
 }
 
-/// One line of JSON on the control port.
+/// The settings of a guest's network card.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkConfig {
+    /// The guest's address.
+    pub address: Ipv4Addr,
+    /// The mask of its subnet.
+    pub netmask: Ipv4Addr,
+    /// Its router and DNS server.
+    pub gateway: Ipv4Addr,
+    /// The largest IP packet.
+    pub mtu: u16,
+}
+
+/// One line of JSON on the control port. A session keeps its template's init, which ignores unknown
+/// fields, so each new field is optional. The init applies all others before it answers `handshake`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostMessage {
     /// The host's wall clock, as the time since 1970.
     pub wall_time: Duration,
     /// Absent in a message that only sets the clock.
     pub handshake: Option<Handshake>,
+    /// Announces a new gateway. The guest ends the connections that it has made through earlier ones.
+    pub network: Option<NetworkConfig>,
 }
 
 impl HostMessage {

@@ -9,6 +9,8 @@ use sandplane_vm::VmDriver;
 use sandplane_vm_process::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 use sandplane_vm_qemu::{Accelerator, QemuSettings, RestoreMode, open_qemu_driver};
 
+use crate::commands::guest_network::GuestNetworkArguments;
+
 /// The first argument of a stand-in VM's process.
 const STAND_IN_COMMAND: &str = "vm";
 /// The first argument of a QEMU guest's supervisor, and of its child processes.
@@ -78,10 +80,10 @@ pub(crate) struct QemuArguments {
     /// A versioned PC machine type
     #[arg(long, env = "SANDPLANE_QEMU_MACHINE", value_name = "TYPE", default_value = QemuSettings::default().machine_type)]
     qemu_machine: String,
-    /// A template's CPU model: x86-64-v2, or a name from QEMU's `-cpu help`. A host runs every model, and resumes this one fastest
+    /// A template's CPU model: x86-64-v2, or a name from QEMU's `-cpu help`. A host runs every model
     #[arg(long, env = "SANDPLANE_QEMU_CPU", value_name = "MODEL", default_value = QemuSettings::default().cpu_model)]
     qemu_cpu: String,
-    /// A template's number of virtual CPUs. A host runs every number, and resumes this one fastest
+    /// A template's number of virtual CPUs. A host runs every number
     #[arg(long, env = "SANDPLANE_QEMU_CPU_COUNT", value_name = "N", default_value_t = QemuSettings::default().cpu_count,
         value_parser = clap::value_parser!(u32).range(1..=255))]
     qemu_cpu_count: u32,
@@ -115,6 +117,8 @@ pub(crate) struct DriverArguments {
     qemu_restore: RestoreModeName,
     #[command(flatten)]
     qemu: QemuArguments,
+    #[command(flatten)]
+    guest_network: GuestNetworkArguments,
 }
 
 fn format_value(value: impl ValueEnum) -> String {
@@ -122,10 +126,12 @@ fn format_value(value: impl ValueEnum) -> String {
 }
 
 impl DriverArguments {
-    /// Returns the driver of `data_dir`, and the platform of its VMs.
+    /// Returns the driver of `data_dir`, and the platform of its VMs. The URLs are the cluster's own.
     pub(crate) async fn open_driver(
         &self,
         data_dir: PathBuf,
+        node_urls: &[&str],
+        store_url: Option<&str>,
     ) -> anyhow::Result<(Arc<dyn VmDriver>, Option<VmPlatform>)> {
         let create_config = |command: &str| ProcessDriverConfig {
             data_dir,
@@ -145,7 +151,8 @@ impl DriverArguments {
             RestoreModeName::Eager => Some(RestoreMode::Eager),
             RestoreModeName::EagerBuffered => Some(RestoreMode::EagerBuffered),
         };
-        let settings = self.qemu.get_settings();
+        let gateway = self.guest_network.create_settings(node_urls, store_url).await;
+        let settings = QemuSettings { gateway, ..self.qemu.get_settings() };
         let platform = settings.get_host_platform()?;
         let driver = open_qemu_driver(create_config(QEMU_COMMAND), settings, restore_mode).await?;
         Ok((Arc::new(driver), Some(platform)))
@@ -170,6 +177,7 @@ impl DriverArguments {
         ];
         let mut table: toml::Table =
             values.into_iter().map(|(name, value)| (name.to_owned(), value.into())).collect();
+        table.extend(self.guest_network.to_host_settings());
         if !settings.readable_paths.is_empty() {
             table.insert(
                 "qemu_readable_path".into(),

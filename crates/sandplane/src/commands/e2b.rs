@@ -13,6 +13,7 @@ use tower::ServiceExt;
 use crate::arguments::ConnectionArguments;
 use crate::network_arguments::ServerArguments;
 use crate::node::NodeProcess;
+use crate::output::write_stdout;
 
 #[derive(clap::Args)]
 pub(crate) struct E2bArguments {
@@ -27,6 +28,9 @@ pub(crate) struct E2bArguments {
     /// Guest ports are served at PORT-SANDBOX.DOMAIN [default: localhost and the port of --listen]
     #[arg(long, env = "SANDPLANE_DOMAIN", value_name = "DOMAIN")]
     domain: Option<String>,
+    /// Print the value of E2B_API_KEY, in the form that every SDK accepts, and exit
+    #[arg(long)]
+    print_api_key: bool,
     #[command(flatten)]
     server: ServerArguments,
     #[command(flatten)]
@@ -35,6 +39,10 @@ pub(crate) struct E2bArguments {
 
 pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let config = arguments.connection.create_unprivileged_config()?;
+    if arguments.print_api_key {
+        let (prefix, token) = (sandplane_e2b::API_KEY_PREFIX, config.api_token.expose_secret());
+        return write_stdout(format!("{prefix}{token}\n").as_bytes());
+    }
     let transport = &arguments.connection.transport;
     transport.check_urls("--coordinators", &config.coordinator_urls)?;
     let process = NodeProcess::bind(arguments.listen, &arguments.server, transport)?

@@ -13,6 +13,7 @@ pub(crate) mod dev;
 pub(crate) mod driver;
 pub(crate) mod e2b;
 pub(crate) mod fleet;
+mod guest_network;
 mod history;
 pub(crate) mod host;
 #[cfg(feature = "tools")]

@@ -64,6 +64,9 @@ struct BuildArguments {
     /// Directory into which templates/build-guest-programs wrote the guest's init and agent
     #[arg(long, value_name = "DIR", requires = "rootfs")]
     guest_programs: Option<PathBuf>,
+    /// An environment variable of every command, such as an ENV of the image; can be repeated
+    #[arg(long = "env", value_name = "NAME=VALUE", requires = "rootfs", value_parser = parse_variable)]
+    environment: Vec<(String, String)>,
     /// Raw memory image; the rest of the memory is zeros
     #[arg(long, value_name = "FILE", required_unless_present_any = ["disk_image", "rootfs"])]
     memory_image: Option<PathBuf>,
@@ -103,6 +106,7 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
                 kernel,
                 kernel_modules: build.kernel_modules,
                 guest_programs,
+                environment: build.environment.into_iter().collect(),
                 size,
             };
             let images =
@@ -125,6 +129,12 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
     format
         .print_result(&template, format_templates(std::slice::from_ref(&template)))
         .context(crate::RequestApplied)
+}
+
+fn parse_variable(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, value) =
+        text.split_once('=').filter(|(name, _)| !name.is_empty()).context("expected NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
 }
 
 fn print_build_step(step: BuildStep) {

@@ -15,7 +15,7 @@ impl Cluster {
         let cluster = FOREIGN_CLUSTER_ID.parse().expect("the cluster id is valid");
         let driver = self.get_vms(number).create_driver(self.operator_runtime());
         let key = VmKey { cluster, session, vm: VmId(1) };
-        driver.create_vm(&key, size).await.expect("the host has no fault");
+        driver.create_vm(&key, size.into()).await.expect("the host has no fault");
     }
 
     /// Kills each VM of another cluster that is the last VM of a draining host, as an operator does.

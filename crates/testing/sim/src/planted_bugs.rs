@@ -107,6 +107,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r12_drained_before_search", P2, "drained_with_unsaved_vm", 2000),
     expect_swarm("r12_lost_vm_blocks_drain", P4, "drain_not_ended", 2000),
     expect_swarm("r29_destroy_precedes_archive", P2, "destroyed_before_archive", 100),
+    expect_test("r37_gateway_ignores_deadline", "vm/network/tests/gateway/faults.rs"),
     expect_swarm("r12_trust_unverified_dirty_tracking", P1, "saved_contents_differ", 3000),
     expect_test("r13_campaigns_below_floor", CONSENSUS_TEST),
     expect_test("r13_ignores_term_floor", CONSENSUS_TEST),

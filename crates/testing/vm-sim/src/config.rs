@@ -28,6 +28,8 @@ pub struct MachineConfig {
     pub guest_time_per_mib: Duration,
     /// `false`: `count_dirty_pages` returns `None`, as it does for an eager QEMU guest.
     pub counts_dirty_pages: bool,
+    /// How often each guest sends datagrams through its gateway, if at all.
+    pub guest_send_interval: Option<Duration>,
 }
 
 impl Default for MachineConfig {
@@ -37,6 +39,7 @@ impl Default for MachineConfig {
             latencies: Latencies::default(),
             guest_time_per_mib: Duration::from_micros(700),
             counts_dirty_pages: true,
+            guest_send_interval: None,
         }
     }
 }

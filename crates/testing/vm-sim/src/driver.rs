@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey};
 use sandplane_page_store::{DriverInstance, Lease};
 use sandplane_runtime::Runtime;
-use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup};
+use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, VmSpec};
 
 use crate::handle::VmHandle;
 use crate::machine::OperationPlan;
@@ -66,11 +66,11 @@ impl SimDriver {
         Ok(())
     }
 
-    fn start_process(&self, key: &VmKey, size: VmSize) -> Result<Arc<SimVm>, VmError> {
+    fn start_process(&self, key: &VmKey, spec: VmSpec) -> Result<Arc<SimVm>, VmError> {
         let environment = self.machine.environment.clone();
         self.require_space()?;
         let mut state = self.machine.state.lock();
-        let vm = SimVm::create(state.runtime.clone(), environment, key.clone(), size)?;
+        let vm = SimVm::create(state.runtime.clone(), environment, key.clone(), spec)?;
         state.files.insert(key.clone());
         state.processes.insert(key.clone(), vm.clone());
         drop(state);
@@ -105,20 +105,20 @@ impl VmDriver for SimDriver {
         })
     }
 
-    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
+    async fn create_vm(&self, key: &VmKey, spec: VmSpec) -> Result<Arc<dyn Vm>, VmError> {
         while self.machine.environment.faults.lock().is_disk_stalled {
             self.agent_runtime.sleep(Duration::from_millis(50)).await;
         }
         if let Some(vm) = self.machine.get_vm(key) {
             let handle = self.create_handle(vm);
-            handle.reset(size).await?;
+            handle.reset(spec).await?;
             return Ok(Arc::new(handle));
         }
         // The process exists before the latency has passed, so a cancellation leaves it behind.
         let environment = &self.machine.environment;
         let plan =
             environment.plan_operation(&self.agent_runtime, &environment.config.latencies.create);
-        let vm = plan.apply(|| self.start_process(key, size));
+        let vm = plan.apply(|| self.start_process(key, spec));
         self.agent_runtime.sleep(plan.latency).await;
         Ok(Arc::new(self.create_handle(vm?)))
     }

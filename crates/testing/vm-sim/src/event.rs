@@ -51,6 +51,11 @@ pub enum VmEvent<'a> {
     },
     /// The guest answered a request with a success status.
     Answered,
+    /// Datagrams of the guest left the host.
+    SentDatagrams {
+        /// The addresses that the gateway had passed to `connect`.
+        addresses: &'a [std::net::Ipv4Addr],
+    },
     /// A capture started. During this event, [`SimVm::hash_contents`] and
     /// [`SimVm::get_write_sequence`] describe it.
     Captured {

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture, Either};
 use rand::RngExt;
-use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
+use sandplane_lifecycle::{LeasePeriod, NetworkPolicy, SnapshotId};
 use sandplane_page_store::{CaptureNumber, DriverInstance, LatestRun, Lease};
 use sandplane_runtime::{Request, Response, Runtime};
 use sandplane_vm::{
     AccessedPages, Capture, CaptureInfo, Device, Geometry, MissingPages, PageFault, PageWriter,
-    Pager, RoaringBitmap, StorageNeeds, Vm, VmError,
+    Pager, RoaringBitmap, StorageNeeds, Vm, VmError, VmSpec,
 };
 
 use crate::{SimVm, VmEvent, VmMachine};
@@ -87,8 +87,13 @@ impl VmHandle {
         self.vm.wait_for_reply(reply).await
     }
 
-    pub(crate) async fn reset(&self, size: VmSize) -> Result<(), VmError> {
-        self.submit(move |it| it.vm.guest.lock_control(it.instance)?.reset(size)).await
+    pub(crate) async fn reset(&self, spec: VmSpec) -> Result<(), VmError> {
+        self.submit(move |handle| {
+            handle.vm.guest.lock_control(handle.instance)?.reset(spec.size)?;
+            handle.vm.network.lock().set_policy(spec.network_policy);
+            Ok(())
+        })
+        .await
     }
 
     fn start_capture(
@@ -226,6 +231,15 @@ impl Vm for VmHandle {
             Ok(run_number)
         });
         run.await.map(|run_number| self.latest_run.set_number(run_number))
+    }
+
+    async fn set_network_policy(&self, policy: NetworkPolicy) -> Result<(), VmError> {
+        self.submit(|handle| {
+            drop(handle.vm.guest.lock_control(handle.instance)?);
+            handle.vm.network.lock().set_policy(policy);
+            Ok(())
+        })
+        .await
     }
 
     async fn freeze(&self) -> Result<(), VmError> {

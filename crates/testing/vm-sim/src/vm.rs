@@ -6,22 +6,24 @@ use std::sync::{Arc, OnceLock, Weak};
 use futures::channel::oneshot;
 use futures::future::{self, Either};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{Instant, SnapshotId, VmKey, VmSize};
+use sandplane_lifecycle::{Instant, SnapshotId, VmKey};
 use sandplane_page_store::{Area, CaptureNumber, VmState, validate_geometry};
 use sandplane_runtime::Runtime;
 use sandplane_throttle::{Link, LinkLimits};
-use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError};
+use sandplane_vm::{Device, Geometry, PageFault, PageSets, VmError, VmSpec};
 use sandplane_vm_stand_in::{AppliedWrite, Guest, Platform};
 use tokio::sync::Notify;
 
 use crate::VmEvent;
 use crate::machine::Environment;
+use crate::network::{VmNetwork, send_datagrams};
 use crate::storage::MemoryStorage;
 
 /// A simulated VM. No query changes it or draws a random number.
 pub struct SimVm {
     key: VmKey,
     pub(crate) guest: Guest<SimPlatform>,
+    pub(crate) network: Mutex<VmNetwork>,
     pub(crate) open_capture: Mutex<Option<(CaptureNumber, SnapshotId)>>,
     pub(crate) has_failed_capture_read: Mutex<bool>,
     pub(crate) are_captures_refused: Mutex<bool>,
@@ -65,13 +67,16 @@ impl SimVm {
         runtime: Runtime,
         environment: Arc<Environment>,
         key: VmKey,
-        size: VmSize,
+        spec: VmSpec,
     ) -> Result<Arc<Self>, VmError> {
-        let geometry = Geometry { size, page_bytes: environment.config.page_bytes };
+        let geometry = Geometry { size: spec.size, page_bytes: environment.config.page_bytes };
         validate_geometry(geometry)?;
         let storage = MemoryStorage::new(geometry, environment.faults.clone());
-        Ok(Arc::new_cyclic(|vm| Self {
+        let (send_interval, sender_runtime) =
+            (environment.config.guest_send_interval, runtime.clone());
+        let vm = Arc::new_cyclic(|vm| Self {
             key,
+            network: Mutex::new(VmNetwork::new(spec.network_policy)),
             guest: Guest::new(
                 SimPlatform { runtime, environment, vm: vm.clone() },
                 Arc::new(VmState::new(storage, geometry)),
@@ -83,7 +88,15 @@ impl SimVm {
             reference: Mutex::default(),
             install_link: OnceLock::new(),
             exited: Notify::new(),
-        }))
+        });
+        if let Some(interval) = send_interval {
+            sender_runtime.spawn_detached(send_datagrams(
+                Arc::downgrade(&vm),
+                sender_runtime.clone(),
+                interval,
+            ));
+        }
+        Ok(vm)
     }
 
     /// Returns the VM's key.

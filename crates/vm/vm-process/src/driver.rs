@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmSize};
+use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmPlatform, VmSize};
 use sandplane_page_store::{DriverInstance, validate_geometry};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
-use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, describe_failure};
+use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, VmSpec, describe_failure};
 
 use crate::agents::{AgentScope, append_agent, find_agent_scope};
 use crate::connection::{Connection, Endpoint};
@@ -27,7 +28,7 @@ use crate::identity::{Service, VmName};
 use crate::key_lock::{KeyGuard, KeyLocks};
 use crate::process::{Process, ProcessRecord, scan_vm_processes};
 use crate::shared_page::{LeasePage, SharedPage};
-use crate::wire::Command;
+use crate::wire::{Command, PLATFORM_VARIABLE};
 
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -245,7 +246,12 @@ impl Host {
         })
     }
 
-    fn spawn_vm(&self, guard: &KeyGuard, name: VmName) -> io::Result<Connection> {
+    fn spawn_vm(
+        &self,
+        guard: &KeyGuard,
+        name: VmName,
+        platform: Option<&VmPlatform>,
+    ) -> io::Result<Connection> {
         let directory = self.get_directory(guard);
         directory.remove()?;
         directory.create()?;
@@ -262,6 +268,7 @@ impl Host {
             .arg(name.to_string())
             .env_clear()
             .envs([crate::wire::AGENT_REVISION])
+            .envs(platform.map(|platform| (PLATFORM_VARIABLE, platform.as_str())))
             // The allocator's huge pages would add megabytes to each of a host's VM processes.
             .env("MIMALLOC_ALLOW_THP", "0")
             .current_dir("/")
@@ -298,18 +305,28 @@ impl VmDriver for ProcessDriver {
         lookup.map_err(describe_failure(format!("find VM {key}")))
     }
 
-    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
+    async fn create_vm(&self, key: &VmKey, spec: VmSpec) -> Result<Arc<dyn Vm>, VmError> {
+        let VmSpec { size, platform, network_policy } = spec;
         let name = VmName { host: self.host.scope.tag.clone(), key: key.clone(), size };
         validate_geometry(name.geometry())?;
         let guard = self.host.locks.lock(key).await;
         let create = move |host: &Host| match host.get_live_vm(&guard) {
-            Some(vm) => host.record_process(&guard, &vm).map(|()| (vm, Command::Reset(size))),
-            // The reply to any command shows that the process has started.
-            None => host.spawn_vm(&guard, name).map(|vm| (vm, Command::IsFrozen)),
+            Some(vm) => host.record_process(&guard, &vm).map(|()| (vm, false)),
+            None => host.spawn_vm(&guard, name, platform.as_ref()).map(|vm| (vm, true)),
         };
-        let (mut vm, command) =
+        let (mut vm, is_new_process) =
             self.run_job(create).await.map_err(describe_failure(format!("create VM {key}")))?;
-        let result = vm.submit(command, Bytes::new()).await;
+        let result = match is_new_process {
+            // The reply shows that the process has started.
+            true => {
+                vm.submit(Command::SetNetworkPolicy(network_policy), Bytes::new()).await.map(drop)
+            }
+            false => {
+                vm.submit(Command::Reset(size), Bytes::new())
+                    .and_then(|_| vm.set_network_policy(network_policy))
+                    .await
+            }
+        };
         if let Err(VmError::Exited) = result
             && let Some(reason) = self.read_exit_reason(key).await
         {

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use http::header;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
-use sandplane_lifecycle::{LeasePeriod, SnapshotId};
+use sandplane_lifecycle::{LeasePeriod, NetworkPolicy, SnapshotId};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_vm::{
@@ -83,6 +83,14 @@ impl Vm for Connection {
         };
         self.latest_run.set_number(run_number);
         Ok(())
+    }
+
+    async fn set_network_policy(&self, policy: NetworkPolicy) -> Result<(), VmError> {
+        // An unknown command would end the ordered connection, and with it any capture.
+        if self.wait_for_reply(|| Command::ProbeNetwork).await.is_none() {
+            return Ok(());
+        }
+        self.submit(Command::SetNetworkPolicy(policy), Bytes::new()).await.map(drop)
     }
 
     async fn freeze(&self) -> Result<(), VmError> {

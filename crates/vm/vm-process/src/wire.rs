@@ -17,7 +17,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
-use sandplane_lifecycle::{LeasePeriod, SnapshotId, VmSize};
+use sandplane_lifecycle::{LeasePeriod, NetworkPolicy, SnapshotId, VmSize};
 use sandplane_page_store::{CaptureNumber, DriverInstance};
 use sandplane_vm::{
     AccessedPages, Device, PageFault, PageSets, RoaringBitmap, StorageNeeds, VmError, VmFailure,
@@ -32,6 +32,8 @@ const PROTOCOL_VERSION: u8 = 2;
 /// rises with each release that adds one. Releases up to 9804ebf set none, and start whichever program
 /// is at their path.
 pub(crate) const AGENT_REVISION: (&str, &str) = ("VM_AGENT_REVISION", "3");
+/// The environment variable with [`VmSpec::platform`](sandplane_vm::VmSpec::platform).
+pub(crate) const PLATFORM_VARIABLE: &str = "VM_PLATFORM";
 /// Maximum length of a message and of a payload.
 const MAX_PART_BYTES: usize = 256 << 20;
 /// A buffer grows beyond this only as bytes arrive.
@@ -90,6 +92,9 @@ pub(crate) enum Command {
     WaitForStorageNeeds(StorageNeeds),
     /// The payload holds the pages.
     RepairPages(Device, RoaringBitmap),
+    /// Does nothing. A VM that does not know it has no network.
+    ProbeNetwork,
+    SetNetworkPolicy(NetworkPolicy),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,10 +7,22 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::PathBuf;
 
 use sandplane_guest_init::{CONTROL_PORT_NAME, DATA_PORT_NAME};
+use sandplane_network::GUEST_MAC_ADDRESS;
 use sandplane_vm::PAGE_BYTES;
 
 use crate::QemuSettings;
 use crate::boot::BootFiles;
+
+const PROCESS_ARGUMENTS: [&str; 8] = [
+    "-S",
+    "-nodefaults",
+    "-no-user-config",
+    "-no-reboot",
+    "-display",
+    "none",
+    "-sandbox",
+    "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
+];
 
 /// Where a machine's first state comes from.
 pub(crate) enum StartMode<'a> {
@@ -104,58 +116,125 @@ impl<'a> MachineConfig<'a> {
     }
 }
 
-/// Returns the arguments that define the block node `file`, whose contents are those of `path`.
-fn describe_file_nodes(path: impl Display, write_mode: DiskWriteMode) -> String {
-    let direct = if write_mode == DiskWriteMode::Direct { "on" } else { "off" };
-    let options = format!(
-        "filename={path},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct}"
-    );
-    if write_mode == DiskWriteMode::Buffered {
-        return format!("-blockdev file,node-name=file,{options}");
-    }
-    // QEMU zeroes and discards with `fallocate`, which leaves a partial page dirty in both other modes.
-    // Under this filter it zeroes part of a page with a write, and ignores a discard of one. The guest
-    // does not see the alignment.
-    format!(
-        "-blockdev file,node-name=unaligned,{options} \
-         -blockdev blkdebug,node-name=file,image=unaligned,discard=unmap,align={PAGE_BYTES},opt-discard={PAGE_BYTES}"
-    )
+/// QEMU's ends of a machine's socket pairs.
+#[derive(Clone, Copy)]
+pub(crate) struct MachineSockets {
+    pub(crate) monitor: RawFd,
+    pub(crate) control: RawFd,
+    pub(crate) data: RawFd,
+    pub(crate) console: RawFd,
+    /// `None` if the hardware has no network card.
+    pub(crate) network: Option<RawFd>,
 }
 
-pub(crate) fn create_arguments(config: &MachineConfig<'_>, sockets: [RawFd; 4]) -> Vec<OsString> {
+impl MachineSockets {
+    pub(crate) fn list_descriptors(self) -> impl Iterator<Item = RawFd> {
+        [self.monitor, self.control, self.data, self.console].into_iter().chain(self.network)
+    }
+}
+
+/// Pairs of an option and its value.
+type Options = Vec<(&'static str, String)>;
+
+fn describe_board(config: &MachineConfig<'_>, memory_path: impl Display) -> Options {
     let QemuSettings { accelerator, machine_type, cpu_count, .. } = config.settings;
-    let (accelerator, cpu) = (accelerator.get_name(), config.settings.get_cpu_definition());
     let memory_bytes = config.memory_bytes;
-    // These are descriptor paths, which contain no space and no comma.
-    let device_paths = config.devices.get_paths();
-    let [memory, disk] = device_paths.each_ref().map(|path| path.display());
-    let file_nodes = describe_file_nodes(disk, config.disk_write_mode);
+    vec![
+        ("-accel", accelerator.get_name().into()),
+        ("-cpu", format!("{},enforce=on", config.settings.get_cpu_definition())),
+        ("-smp", cpu_count.to_string()),
+        ("-m", format!("{memory_bytes}B")),
+        (
+            "-machine",
+            format!("{machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off"),
+        ),
+        (
+            "-object",
+            format!(
+                "memory-backend-file,id=ram,size={memory_bytes},mem-path={memory_path},share=on"
+            ),
+        ),
+    ]
+}
+
+fn describe_disk(path: impl Display, write_mode: DiskWriteMode) -> Options {
+    let direct = if write_mode == DiskWriteMode::Direct { "on" } else { "off" };
+    let file_options = format!(
+        "filename={path},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct}"
+    );
+    let mut options = match write_mode {
+        DiskWriteMode::Buffered => {
+            vec![("-blockdev", format!("file,node-name=file,{file_options}"))]
+        }
+        // QEMU zeroes and discards with `fallocate`, which leaves a partial page dirty in these modes.
+        // Under this filter it zeroes part of a page with a write, and ignores a discard of one. The
+        // guest does not see the alignment.
+        DiskWriteMode::Direct | DiskWriteMode::Synchronous => vec![
+            ("-blockdev", format!("file,node-name=unaligned,{file_options}")),
+            (
+                "-blockdev",
+                format!(
+                    "blkdebug,node-name=file,image=unaligned,discard=unmap,align={PAGE_BYTES},opt-discard={PAGE_BYTES}"
+                ),
+            ),
+        ],
+    };
+    options.push(("-blockdev", "raw,node-name=disk,file=file,discard=unmap".into()));
     // QEMU 7.2 merges requests up to `IOV_MAX` buffers. If it then has to align the result, which adds
     // two, that request fails at each retry.
-    let merging = if config.disk_write_mode == DiskWriteMode::Buffered { "on" } else { "off" };
-    let [monitor, control, data, console] = sockets;
+    let merging = if write_mode == DiskWriteMode::Buffered { "on" } else { "off" };
     // Without a geometry QEMU reads the disk while it starts, before the disk has been restored.
     // An error of the host's disk stops the guest until the request is retried.
-    // Only a port with an id has events.
-    let common = format!(
-        "-accel {accelerator} -cpu {cpu},enforce=on -smp {cpu_count} -m {memory_bytes}B -S \
-         -machine {machine_type},memory-backend=ram,sata=off,smbus=off,smm=off,vmport=off \
-         -nodefaults -no-user-config -display none -no-reboot \
-         -sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny \
-         -object memory-backend-file,id=ram,size={memory_bytes},mem-path={memory},share=on \
-         {file_nodes} \
-         -blockdev raw,node-name=disk,file=file,discard=unmap \
-         -device virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop,request-merging={merging} \
-         -device virtio-serial-pci,max_ports=3 \
-         -chardev socket,id=monitor,fd={monitor} -mon chardev=monitor,mode=control \
-         -chardev socket,id=control,fd={control} -device virtserialport,chardev=control,name={CONTROL_PORT_NAME} \
-         -chardev socket,id=data,fd={data} -device virtserialport,id=data,chardev=data,name={DATA_PORT_NAME} \
-         -chardev socket,id=console,fd={console} -serial chardev:console"
-    );
-    let mut arguments: Vec<OsString> = common.split(' ').map(Into::into).collect();
-    if config.disk_write_mode == DiskWriteMode::Synchronous {
-        arguments.extend(["-object", "main-loop,id=loop,thread-pool-max=1"].map(Into::into));
+    options.push(("-device", format!("virtio-blk-pci,drive=disk,cyls=16383,heads=16,secs=63,werror=stop,rerror=stop,request-merging={merging}")));
+    if write_mode == DiskWriteMode::Synchronous {
+        options.push(("-object", "main-loop,id=loop,thread-pool-max=1".into()));
     }
+    options
+}
+
+fn describe_ports(sockets: MachineSockets) -> Options {
+    let describe_socket = |id, descriptor| ("-chardev", format!("socket,id={id},fd={descriptor}"));
+    vec![
+        ("-device", "virtio-serial-pci,max_ports=3".into()),
+        describe_socket("monitor", sockets.monitor),
+        ("-mon", "chardev=monitor,mode=control".into()),
+        describe_socket("control", sockets.control),
+        ("-device", format!("virtserialport,chardev=control,name={CONTROL_PORT_NAME}")),
+        describe_socket("data", sockets.data),
+        // Only a port with an id has events.
+        ("-device", format!("virtserialport,id=data,chardev=data,name={DATA_PORT_NAME}")),
+        describe_socket("console", sockets.console),
+        ("-serial", "chardev:console".into()),
+    ]
+}
+
+fn describe_network_card(link: RawFd) -> Options {
+    let address = GUEST_MAC_ADDRESS.map(|byte| format!("{byte:02x}")).join(":");
+    vec![
+        // QEMU would announce the card after each restore, which starts a gateway.
+        ("-global", "migration.announce-rounds=0".into()),
+        ("-netdev", format!("dgram,id=network,local.type=fd,local.str={link}")),
+        ("-device", format!("virtio-net-pci,netdev=network,mac={address},romfile=")),
+    ]
+}
+
+pub(crate) fn create_arguments(
+    config: &MachineConfig<'_>,
+    sockets: MachineSockets,
+) -> Vec<OsString> {
+    // These are descriptor paths, which contain no comma.
+    let [memory_path, disk_path] = config.devices.get_paths();
+    // The order gives each device its PCI slot, on which saved guests depend.
+    let devices = [
+        describe_board(config, memory_path.display()),
+        describe_disk(disk_path.display(), config.disk_write_mode),
+        describe_ports(sockets),
+        sockets.network.map(describe_network_card).unwrap_or_default(),
+    ];
+    let mut arguments = Vec::from(PROCESS_ARGUMENTS.map(OsString::from));
+    arguments.extend(
+        devices.into_iter().flatten().flat_map(|(name, value)| [name.into(), value.into()]),
+    );
     // `-kernel` adds this ROM, so every saved state contains it.
     let option_rom = ["-option-rom", "linuxboot_dma.bin"].map(Into::into);
     match config.start_mode {

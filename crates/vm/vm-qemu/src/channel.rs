@@ -7,12 +7,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
-use sandplane_guest_init::{Handshake, HostMessage, create_connection, skip_past_nonce};
+use sandplane_guest_init::{
+    Handshake, HostMessage, NetworkConfig, create_connection, skip_past_nonce,
+};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::compat::{Compat, FuturesAsyncReadCompatExt};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::network_link::{NETWORK_CONFIG, NetworkLink};
 use crate::serial_port::SerialPort;
 
 /// The years 2000 and 2200. Linux refuses a time that is below its uptime or after 2232, and the
@@ -28,16 +31,19 @@ type StreamRequest = oneshot::Sender<yamux::Result<yamux::Stream>>;
 pub(crate) struct Ports {
     pub(crate) control: SerialPort,
     pub(crate) data: SerialPort,
+    /// `None` if the hardware has no network card.
+    pub(crate) network: Option<NetworkLink>,
     has_guest_answered: AtomicBool,
     is_handshake_pending: AtomicBool,
 }
 
 impl Ports {
     /// Creates paused ports.
-    pub(crate) fn create() -> io::Result<Self> {
+    pub(crate) fn create(has_network: bool) -> io::Result<Self> {
+        let network = has_network.then(NetworkLink::create).transpose()?;
         let (control, data) = (SerialPort::create()?, SerialPort::create()?);
         let (has_guest_answered, is_handshake_pending) = Default::default();
-        let ports = Self { control, data, has_guest_answered, is_handshake_pending };
+        let ports = Self { control, data, network, has_guest_answered, is_handshake_pending };
         ports.iter().for_each(SerialPort::pause);
         Ok(ports)
     }
@@ -56,19 +62,44 @@ impl Ports {
         [&self.control, &self.data].into_iter()
     }
 
-    /// Sets the guest's clock, and starts `handshake` if there is one.
+    /// Completes once the guest has sent a frame, or the wait has failed.
+    pub(crate) async fn wait_for_frame(&self) {
+        match &self.network {
+            Some(link) => drop(link.wait_for_frame().await),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Sets the guest's clock, and starts `handshake` if there is one. Each run has a new gateway.
     pub(crate) fn send_message(&self, handshake: Option<Handshake>) {
-        if let Some(message) = create_message(SystemTime::now(), handshake) {
+        self.send_fields(handshake, handshake.and(self.network.as_ref()).map(|_| NETWORK_CONFIG));
+    }
+
+    /// Makes the guest end the connections of a gateway that has failed.
+    pub(crate) fn announce_gateway(&self) {
+        self.send_fields(None, Some(NETWORK_CONFIG));
+    }
+
+    fn send_fields(&self, handshake: Option<Handshake>, network: Option<NetworkConfig>) {
+        if let Some(message) = create_message(SystemTime::now(), handshake, network) {
             self.control.try_send(&message.encode());
         }
     }
 }
 
 /// Returns `None` if the message would only set an implausible time. A handshake needs some time.
-fn create_message(now: SystemTime, handshake: Option<Handshake>) -> Option<HostMessage> {
+fn create_message(
+    now: SystemTime,
+    handshake: Option<Handshake>,
+    network: Option<NetworkConfig>,
+) -> Option<HostMessage> {
     let host_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let wall_time = host_time.clamp(MIN_WALL_TIME, MAX_WALL_TIME);
-    (wall_time == host_time || handshake.is_some()).then_some(HostMessage { wall_time, handshake })
+    (wall_time == host_time || handshake.is_some() || network.is_some()).then_some(HostMessage {
+        wall_time,
+        handshake,
+        network,
+    })
 }
 
 /// One connection to the guest. Dropping it ends all of its streams.
@@ -200,9 +231,9 @@ mod tests {
             (epoch + 55 * year, 55 * year, true),
             (epoch + 263 * year, MAX_WALL_TIME, false),
         ] {
-            let expected = HostMessage { wall_time: expected_time, handshake };
-            assert_eq!(create_message(now, handshake), Some(expected));
-            assert_eq!(create_message(now, None).is_some(), is_plausible);
+            let expected = HostMessage { wall_time: expected_time, handshake, network: None };
+            assert_eq!(create_message(now, handshake, None), Some(expected));
+            assert_eq!(create_message(now, None, None).is_some(), is_plausible);
         }
     }
 }

@@ -8,6 +8,7 @@
 //! agent ── control, paging ──▶ supervisor ── QMP ────────────▶ QEMU
 //!       ── guest requests ───▶    │       ── virtio-serial ──▶ guest init ── TCP ──▶ guest agent
 //!                               pages     ◀─ memory and disk ─ QEMU
+//!       other machines ◀───── gateway    ◀─ frames ────────── QEMU
 //! ```
 //!
 //! A session starts from its template's saved device state. It boots only after its guest has
@@ -30,6 +31,7 @@ mod driver;
 mod error;
 mod machine;
 mod migration_stream;
+mod network_link;
 mod pagemap;
 mod qmp;
 mod registers;
@@ -42,6 +44,6 @@ mod template;
 
 pub use driver::open_qemu_driver;
 pub use error::QemuError;
-pub use settings::{Accelerator, QemuSettings, RestoreMode};
+pub use settings::{Accelerator, HardwareVersion, QemuSettings, RestoreMode};
 pub use supervisor::run_supervisor_process;
 pub use template::{BuildStep, TemplateImages, TemplateInputs, build_template};

@@ -21,7 +21,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::Command;
 
-use crate::arguments::{MachineConfig, StartMode, create_arguments};
+use crate::HardwareVersion;
+use crate::arguments::{MachineConfig, MachineSockets, StartMode, create_arguments};
 use crate::boot::BootLayout;
 use crate::channel::Ports;
 use crate::confinement::Confinement;
@@ -99,17 +100,26 @@ impl Machine {
     pub(crate) fn spawn(config: &MachineConfig<'_>) -> io::Result<Self> {
         let (monitor, monitor_end) = create_socket_pair()?;
         let (console, console_end) = Console::create()?;
-        let ports = Ports::create()?;
+        let ports = Ports::create(config.settings.hardware_version >= HardwareVersion::Version2)?;
         let [control_end, data_end] = [&ports.control, &ports.data].map(SerialPort::get_qemu_end);
-        let sockets = [monitor_end.as_fd(), control_end, data_end, console_end.as_fd()]
-            .map(|socket| socket.as_raw_fd());
+        let sockets = MachineSockets {
+            monitor: monitor_end.as_raw_fd(),
+            control: control_end.as_raw_fd(),
+            data: data_end.as_raw_fd(),
+            console: console_end.as_raw_fd(),
+            network: ports.network.as_ref().map(|link| link.qemu_end.as_raw_fd()),
+        };
         let error_log = create_memory_file()?;
         let mut command = Command::new(&config.settings.program);
         command.args(create_arguments(config, sockets)).env_clear().kill_on_drop(true);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(error_log.try_clone()?);
         let files = [config.devices.list_descriptors(), config.start_mode.list_descriptors()];
-        let descriptors: Vec<_> =
-            files.iter().flatten().map(AsRawFd::as_raw_fd).chain(sockets).collect();
+        let descriptors: Vec<_> = files
+            .iter()
+            .flatten()
+            .map(AsRawFd::as_raw_fd)
+            .chain(sockets.list_descriptors())
+            .collect();
         let mut confinement =
             config.settings.is_confined.then(|| Confinement::create(config)).transpose()?;
         let parent = getpid();

@@ -4,16 +4,28 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use sandplane_lifecycle::VmPlatform;
+use sandplane_network::GatewaySettings;
 use serde::{Deserialize, Serialize};
 
 use crate::QemuError;
 use crate::error::describe_failure;
 
-/// Rises with each change of the devices or the channel after which saved guests cannot resume.
-const DRIVER_VERSION: u32 = 1;
 const DEFAULT_CPU_MODEL: &str = "x86-64-v2";
 /// QEMU has no model for this level that is independent of a vendor. Saved guests depend on it.
 const DEFAULT_CPU_DEFINITION: &str = "qemu64,popcnt=on,ssse3=on,sse4.1=on,sse4.2=on";
+
+/// A guest's devices. A saved guest resumes only with those that it has booted with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HardwareVersion {
+    /// A disk and the serial ports.
+    Version1 = 1,
+    /// Adds a network card.
+    Version2 = 2,
+}
+
+impl HardwareVersion {
+    const ALL: [Self; 2] = [Self::Version1, Self::Version2];
+}
 
 /// How QEMU executes the guest's instructions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +60,7 @@ pub enum RestoreMode {
 
 /// Settings of a template build or of a host.
 ///
-/// A guest always has the CPUs of its template. On a host, `cpu_model` and `cpu_count` are those of
-/// the QEMU that starts while a snapshot downloads; it is replaced if the snapshot has others.
+/// A guest always has the hardware version and the CPUs of its template.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QemuSettings {
     /// Path of `qemu-system-x86_64`, or a name to search for in `PATH`.
@@ -62,12 +73,16 @@ pub struct QemuSettings {
     pub accelerator: Accelerator,
     /// A versioned machine type, whose device state later QEMU releases also load.
     pub machine_type: String,
+    /// The devices. A host also runs the earlier versions.
+    pub hardware_version: HardwareVersion,
     /// `x86-64-v2`, or a named CPU model of QEMU.
     pub cpu_model: String,
     /// Number of virtual CPUs.
     pub cpu_count: u32,
     /// On a host: how long a boot may execute, for each 2 GiB of memory, before it has failed.
     pub boot_timeout: Duration,
+    /// On a host: what guests can reach. The guest of a template build has no gateway.
+    pub gateway: GatewaySettings,
 }
 
 impl Default for QemuSettings {
@@ -80,6 +95,8 @@ impl Default for QemuSettings {
             machine_type: "pc-q35-7.2".into(),
             cpu_model: DEFAULT_CPU_MODEL.into(),
             cpu_count: 1,
+            hardware_version: HardwareVersion::Version2,
+            gateway: GatewaySettings::default(),
             boot_timeout: Duration::from_secs(600),
         }
     }
@@ -110,17 +127,21 @@ impl QemuSettings {
                 "machine type {machine_type} differs between QEMU releases; name a versioned one, such as pc-q35-7.2"
             ));
         }
-        format!("qemu{DRIVER_VERSION}_{accelerator}_{machine_type}{cpu_suffix}")
+        format!("qemu{}_{accelerator}_{machine_type}{cpu_suffix}", self.hardware_version as u32)
             .parse()
             .or_else(|error| invalid(format!("{error}")))
     }
 
-    /// Returns a host's settings with the CPUs of `platform`, unless the host cannot run it.
-    pub(crate) fn select_cpus(&self, platform: &VmPlatform) -> Result<Self, QemuError> {
-        let cpus = platform.as_str().strip_prefix(self.create_platform("_")?.as_str());
+    /// Returns a host's settings with the hardware of `platform`, unless the host cannot run it.
+    pub(crate) fn select_hardware(&self, platform: &VmPlatform) -> Result<Self, QemuError> {
+        let (number, _) = platform.split_hardware_version();
+        let version = HardwareVersion::ALL.into_iter().find(|&version| version as u32 == number);
+        let settings =
+            Self { hardware_version: version.unwrap_or(self.hardware_version), ..self.clone() };
+        let cpus = platform.as_str().strip_prefix(settings.create_platform("_")?.as_str());
         match cpus.and_then(|it| it.rsplit_once('_')).zip(platform.get_cpu_count()) {
             Some(((model, _), cpu_count)) => {
-                Ok(Self { cpu_model: model.into(), cpu_count, ..self.clone() })
+                Ok(Self { cpu_model: model.into(), cpu_count, ..settings })
             }
             None => Err(QemuError::InvalidInput(format!(
                 "invalid device state: it is for platform {platform}, not for {}",
@@ -174,7 +195,7 @@ mod tests {
         };
         assert_eq!(
             get_platform(|it| it.program = "other".into()),
-            "qemu1_tcg_pc-q35-7.2_x86-64-v2_1cpu"
+            "qemu2_tcg_pc-q35-7.2_x86-64-v2_1cpu"
         );
         assert!(get_platform(|it| it.accelerator = Accelerator::Kvm).contains("_kvm_"));
         assert!(get_platform(|it| it.cpu_model = "host".into()).contains("differs between hosts"));
@@ -187,7 +208,8 @@ mod tests {
         let settings = QemuSettings::default();
         for (platform, expected) in [
             ("qemu1_tcg_pc-q35-7.2_qemu64_1cpu", Some(("qemu64".to_owned(), 1))),
-            ("qemu1_tcg_pc-q35-7.2_Opteron_G3_12cpu", Some(("Opteron_G3".to_owned(), 12))),
+            ("qemu3_tcg_pc-q35-7.2_qemu64_1cpu", None),
+            ("qemu2_tcg_pc-q35-7.2_Opteron_G3_12cpu", Some(("Opteron_G3".to_owned(), 12))),
             ("qemu1_kvm_pc-q35-7.2_qemu64_1cpu", None),
             ("qemu1_tcg_pc-q35-7.20_qemu64_1cpu", None),
         ] {
@@ -196,7 +218,7 @@ mod tests {
                 settings.get_host_platform().unwrap().can_run(&platform),
                 expected.is_some()
             );
-            let selected = settings.select_cpus(&platform).ok();
+            let selected = settings.select_hardware(&platform).ok();
             assert_eq!(selected.map(|it| (it.cpu_model, it.cpu_count)), expected);
         }
     }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
-    ClusterId, DestroyPermit, HostId, Incarnation, Instant, KeptSnapshot, LeasePeriod, SnapshotId,
-    VmKey, VmSize,
+    ClusterId, DestroyPermit, HostId, Incarnation, Instant, KeptSnapshot, LeasePeriod,
+    NetworkPolicy, SnapshotId, VmKey, VmPlatform, VmSize,
 };
 use sandplane_runtime::{Request, Response};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,24 @@ pub enum VmLookup {
     Exited,
     /// Nothing is known. The disk may be old or empty, so this is not evidence of an exit.
     Unknown,
+}
+
+/// What a new VM is created with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VmSpec {
+    /// Its size.
+    pub size: VmSize,
+    /// The platform of the snapshot that it will restore, if that is known.
+    pub platform: Option<VmPlatform>,
+    /// What its guest may reach.
+    pub network_policy: NetworkPolicy,
+}
+
+/// The guest reaches nothing.
+impl From<VmSize> for VmSpec {
+    fn from(size: VmSize) -> Self {
+        Self { size, platform: None, network_policy: NetworkPolicy::CLOSED }
+    }
 }
 
 /// Identifies one start of a host's agent.
@@ -48,7 +66,7 @@ pub trait VmDriver: Send + Sync {
     async fn find_vm(&self, key: &VmKey) -> Result<VmLookup, VmError>;
     /// Creates a frozen VM whose memory and disk are all zeros. After an error or a cancellation,
     /// `destroy_vm` removes whatever was created.
-    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError>;
+    async fn create_vm(&self, key: &VmKey, spec: VmSpec) -> Result<Arc<dyn Vm>, VmError>;
     /// Ends the VM's process, waits for its exit and removes its files. A missing VM is not an error.
     /// Files that cannot be removed now are removed later.
     ///
@@ -128,7 +146,10 @@ pub trait Vm: PageWriter {
     ) -> Result<(), VmError>;
     /// Runs the VM for as long as `period` is the driver's lease period and has not expired.
     async fn run(&self, period: LeasePeriod) -> Result<(), VmError>;
-    /// Freezes the VM. Once this returns, the guest changes nothing until the next `run`.
+    /// Replaces the policy of the guest's network. Once this returns, the guest sends nothing that
+    /// `policy` refuses.
+    async fn set_network_policy(&self, policy: NetworkPolicy) -> Result<(), VmError>;
+    /// Freezes the VM. Once this returns, the guest changes and sends nothing until the next `run`.
     async fn freeze(&self) -> Result<(), VmError>;
     /// Returns whether the last of `run` and `freeze`, by any driver instance, was not `run`.
     async fn is_frozen(&self) -> Result<bool, VmError>;

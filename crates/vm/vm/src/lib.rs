@@ -9,7 +9,7 @@ mod pages;
 mod paging;
 mod storage_needs;
 
-pub use driver::{AgentKey, Vm, VmDriver, VmLookup};
+pub use driver::{AgentKey, Vm, VmDriver, VmLookup, VmSpec};
 pub use error::{VmError, VmFailure, describe_failure};
 pub use pages::{Capture, CaptureInfo, Device, Geometry, PAGE_BYTES, PageSets, PageWriter};
 pub use paging::{AccessedPages, MissingPages, PageFault, Pager};

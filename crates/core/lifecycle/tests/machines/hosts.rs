@@ -38,6 +38,8 @@ fn only_a_host_platform_for_any_cpu_runs_other_platforms() {
     for (platform, expected) in [
         ("qemu1_tcg_pc-q35-2.10_qemu64_2cpu", true),
         ("qemu1_tcg_pc-q35-2.10_anycpu", true),
+        ("qemu2_tcg_pc-q35-2.10_anycpu", true),
+        ("qemu0_tcg_pc-q35-2.10_anycpu", false),
         ("qemu1_tcg_pc-q35-2.10_qemu64_1cpu", false),
         ("qemu1_tcg_pc-q35-2.1_anycpu", false),
         ("qemu1_kvm_pc-q35-2.10_anycpu", false),

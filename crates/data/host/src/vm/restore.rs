@@ -11,7 +11,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_snapshot::{RestoreError, write_vm_lineage};
 use sandplane_testpoint::is_bug_planted;
-use sandplane_vm::{Vm, VmError};
+use sandplane_vm::{Vm, VmError, VmSpec};
 
 use crate::RestoreMode;
 use crate::host::{Host, VmSlot};
@@ -110,7 +110,11 @@ async fn create_vm(
     assignment: &Assignment,
 ) -> Result<Arc<dyn Vm>, RestoreError> {
     slot.driver_progress.track(host.agent_record.clone()).await;
-    let create = host.driver.create_vm(&slot.key, assignment.size);
+    let (platform, network_policy) =
+        (assignment.platform.clone(), sandplane_lifecycle::NetworkPolicy::CLOSED);
+    let create = host
+        .driver
+        .create_vm(&slot.key, VmSpec { size: assignment.size, platform, network_policy });
     run_driver_phase(host, slot, RestorePhase::CreateVm, create).await
 }
 

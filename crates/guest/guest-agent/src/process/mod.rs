@@ -58,7 +58,7 @@ async fn start_process(
     let start = async {
         let request = FrameReader::new(body).require_message().await?;
         let record = Record::new(request, parse_timeout(&headers)?);
-        agent.processes.start_process(record, account?, &*agent.environment.load_variables()?)
+        agent.processes.start_process(record, account?, &agent.environment.read_all_variables()?)
     };
     encode_output(start.await)
 }

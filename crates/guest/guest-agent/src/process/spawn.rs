@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::pty::{self, OpenptFlags};
 use rustix::termios::{Winsize, tcsetwinsize};
-use sandplane_guest_init::CommandStore;
+use sandplane_guest_init::{CommandStore, HOST_NAME};
 use tokio::process::{Child, Command};
 
 use super::descriptors::{Files, Record, Streams};
@@ -30,7 +30,10 @@ pub(super) fn create_command(
     environment: &Variables,
 ) -> Result<Command, AgentError> {
     validate_variables(&config.envs)?;
-    let directory = account.resolve_path(config.cwd.as_deref().unwrap_or_default());
+    let directory = match config.cwd.as_deref().unwrap_or_default() {
+        "" if !account.home.is_dir() => "/".into(),
+        path => account.resolve_path(path),
+    };
     if !directory.is_dir() {
         return Err(reject_argument(format_args!(
             "cwd {} is not a directory",
@@ -44,6 +47,7 @@ pub(super) fn create_command(
         .env_clear()
         .env("HOME", &account.home)
         .envs([("PATH", DEFAULT_PATH), ("USER", &account.name), ("LOGNAME", &account.name)])
+        .envs([("SHELL", &*account.shell), ("LANG", "C.UTF-8"), ("HOSTNAME", HOST_NAME)])
         .envs(environment)
         .envs(&config.envs);
     if let Some(path) = config.envs.get("PATH").or(environment.get("PATH")) {
@@ -116,6 +120,9 @@ fn attach_terminal(
     rustix::io::ioctl_fionbio(&terminal, true)?;
     let peer = pty::ioctl_tiocgptpeer(&terminal, flags)?;
     std::os::unix::fs::fchown(&peer, Some(account.user_id), None)?;
+    if command.as_std().get_envs().all(|(name, _)| name != "TERM") {
+        command.env("TERM", "xterm");
+    }
     command.stdin(peer.try_clone()?).stdout(peer.try_clone()?).stderr(peer);
     Ok(terminal)
 }

@@ -141,6 +141,7 @@ impl Monitor {
             latencies: config.vm_latencies.clone(),
             guest_time_per_mib: config.guest_time_per_mib,
             counts_dirty_pages: config.counts_dirty_pages,
+            guest_send_interval: None,
         };
         Arc::new_cyclic(|weak: &Weak<Self>| {
             let listener = weak.clone();

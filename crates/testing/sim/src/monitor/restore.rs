@@ -83,7 +83,7 @@ impl StoreView<'_> {
             SnapshotEngine::new(runtime, store.clone(), cluster.clone(), EngineConfig::default());
         engine.set_store_id(StoreId::FIRST);
         let mut run = Box::pin(async {
-            body(engine, driver.create_vm(&key, geometry.size).await?).await?;
+            body(engine, driver.create_vm(&key, geometry.size.into()).await?).await?;
             Ok::<_, Box<dyn Error>>(machine.get_vm(&key).ok_or("the restored VM has exited")?)
         });
         // Nothing waits for time or I/O, but stream combinators yield after a number of items.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use sandplane_lifecycle::{NetworkPolicy, VmPlatform};
 use sandplane_page_store::{PageStore, VmState};
 use sandplane_vm::VmError;
 use tokio::net::UnixStream;
@@ -22,6 +23,8 @@ pub struct BackendContext {
     pub vm: Arc<ProcessVm>,
     /// The VM's directory.
     pub directory: PathBuf,
+    /// The platform of the guest that it will load, if the driver knows that.
+    pub platform: Option<VmPlatform>,
 }
 
 /// A guest that changes no page until this is dropped.
@@ -45,6 +48,9 @@ pub trait VmBackend: Send + Sync {
     fn unload_guest(&self);
     /// Returns the guest, if it is loaded.
     fn get_guest(&self) -> Option<Arc<dyn LoadedGuest>>;
+    /// Implements [`Vm::set_network_policy`](sandplane_vm::Vm::set_network_policy), for this guest and
+    /// later ones. Calls take effect in their order. A guest without a network ignores them.
+    async fn set_network_policy(&self, _policy: NetworkPolicy) {}
     /// Implements [`Vm::wait_for_reboot`](sandplane_vm::Vm::wait_for_reboot). Returns `None` at once
     /// if the guest never reboots.
     async fn wait_for_reboot(&self, known_count: u64) -> Option<u64>;

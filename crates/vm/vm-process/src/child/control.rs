@@ -81,6 +81,13 @@ async fn apply_command(
                 run_with_overflow(server, guest.apply_run_state()).await;
             }
         }
+        Command::ProbeNetwork => {}
+        Command::SetNetworkPolicy(policy) => {
+            drop(lock_control()?);
+            if let Some(monitor) = &server.monitor {
+                monitor.set_network_policy(policy).await;
+            }
+        }
         Command::HasRun => {
             return Ok(Frame::new(Reply::HasRun(start_control()?.has_run()), Bytes::new()));
         }

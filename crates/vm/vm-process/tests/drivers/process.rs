@@ -45,7 +45,7 @@ async fn vm_refuses_an_agent_of_an_earlier_release() {
     let arguments = ["--unset=VM_AGENT_REVISION".into(), program.into_os_string()];
     config.leading_arguments.splice(..0, arguments);
     let driver = ProcessDriver::open(config).await.unwrap();
-    let error = driver.create_vm(&create_key(1), SMALL).await.err().unwrap();
+    let error = driver.create_vm(&create_key(1), SMALL.into()).await.err().unwrap();
     assert!(error.to_string().contains("restart the agent"), "{error}");
 }
 
@@ -383,7 +383,7 @@ async fn failed_start_names_its_cause() {
     let mut config = create_driver_config(&machine.data_dir);
     config.program = machine.root.path().join("missing-program");
     let driver = ProcessDriver::open(config).await.unwrap();
-    assert_failed(driver.create_vm(&create_key(1), SMALL).await, "missing-program");
+    assert_failed(driver.create_vm(&create_key(1), SMALL.into()).await, "missing-program");
     destroy_vm(&driver, &create_key(1)).await;
     assert_eq!(driver.list_vms().await.unwrap(), []);
 }

@@ -38,7 +38,7 @@ async fn observer_sees_every_event_and_can_query_the_vm() {
     vm.freeze().await.unwrap();
     let _open = capture(&*vm, 2, None).await;
     destroy_vm(&*driver, &create_key(1)).await;
-    driver.create_vm(&create_key(2), SMALL).await.unwrap();
+    driver.create_vm(&create_key(2), SMALL.into()).await.unwrap();
     machine.lose_power();
     let expected = [
         "Created false 0 false",
@@ -94,7 +94,7 @@ async fn tiny_pages_are_tracked_hashed_and_charged() {
     let captured = capture(&*vm, 1, None).await;
     assert_eq!(summarize(&*captured), (true, vec![15, 16]));
 
-    let copy = driver.create_vm(&create_key(2), size).await.unwrap();
+    let copy = driver.create_vm(&create_key(2), size.into()).await.unwrap();
     let hash_vm = |index| machine.get_vm(&create_key(index)).unwrap().hash_contents();
     assert_ne!(hash_vm(1), hash_vm(2));
     let data: Bytes = read_captured(&*captured, Device::Memory).await.unwrap();
@@ -140,7 +140,7 @@ async fn hash_takes_missing_pages_from_the_reference() {
     let (machine, driver, reference_vm) = start_machine::<SimMachine>().await;
     fill_memory_page(&*reference_vm, 1, 1).await;
     fill_memory_page(&*reference_vm, 2, 2).await;
-    let vm = driver.create_vm(&create_key(2), SMALL).await.unwrap();
+    let vm = driver.create_vm(&create_key(2), SMALL.into()).await.unwrap();
     let missing = MissingPages { pages: [[1, 2].into(), [].into()], source: Bytes::new() };
     vm.get_pager().unwrap().mark_missing(missing).await.unwrap();
     vm.finish_restore(Bytes::new(), None).await.unwrap();

@@ -97,7 +97,7 @@ pub(crate) fn grant_lease(driver: &dyn VmDriver, period: LeasePeriod) {
 
 pub(crate) async fn boot_vm(driver: &dyn VmDriver, key: &VmKey, size: VmSize) -> Arc<dyn Vm> {
     grant_lease(driver, PERIOD);
-    let vm = driver.create_vm(key, size).await.unwrap();
+    let vm = driver.create_vm(key, size.into()).await.unwrap();
     vm.finish_restore(Bytes::new(), None).await.unwrap();
     vm.run(PERIOD).await.unwrap();
     vm

@@ -37,7 +37,7 @@ async fn measure_install_batches(driver: &dyn VmDriver, batch_pages: usize) {
     let data = Bytes::from(vec![7; batch_pages * PAGE]);
     let mut install_times = Vec::new();
     for _ in 0..40 {
-        let vm = driver.create_vm(&create_key(0), VmSize::DEFAULT).await.unwrap();
+        let vm = driver.create_vm(&create_key(0), VmSize::DEFAULT.into()).await.unwrap();
         let pager = vm.get_pager().unwrap();
         let missing = [(0..500_000).collect(), RoaringBitmap::new()];
         pager.mark_missing(MissingPages { pages: missing, source: Bytes::new() }).await.unwrap();
@@ -82,7 +82,7 @@ async fn measure_throughput() {
     println!("idle VM: {}", status.lines().find(|line| line.starts_with("RssAnon")).unwrap());
 
     let data = Bytes::from(vec![7; BATCH_PAGES as usize * PAGE]);
-    let vm = driver.create_vm(&create_key(0), VmSize::DEFAULT).await.unwrap();
+    let vm = driver.create_vm(&create_key(0), VmSize::DEFAULT.into()).await.unwrap();
     measure_batches("write_pages", async |_, pages| {
         vm.write_pages(Device::Memory, &pages, data.clone()).await.unwrap();
     })

@@ -22,6 +22,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
 use super::devices::Devices;
+use super::gateway::GatewaySupervisor;
 use super::launcher::Launcher;
 use super::proxy;
 use super::reboots::Reboots;
@@ -66,6 +67,7 @@ pub(super) struct Controller {
     boot_layout: Option<BootLayout>,
     first_answer: Once,
     watchdog: Watchdog,
+    gateway: Arc<GatewaySupervisor>,
     state: Arc<Mutex<MachineState>>,
     /// Whether the guest has executed since the last flush. It changes under the lock of `state`.
     has_unflushed_changes: AtomicBool,
@@ -88,6 +90,7 @@ impl Controller {
         device_state: DeviceState,
         machine: Machine,
         reboot_count: watch::Sender<u64>,
+        gateway: Arc<GatewaySupervisor>,
     ) -> io::Result<Self> {
         let watchdog = Watchdog::start(machine.pidfd.clone())?;
         let boot_timeout = launcher.get_boot_timeout();
@@ -103,6 +106,7 @@ impl Controller {
         };
         Ok(Self {
             watchdog,
+            gateway,
             launcher,
             platform,
             boot_layout,
@@ -282,6 +286,7 @@ impl Controller {
             // The guest's clock stood still during the capture.
             machine.ports.send_message(None);
         } else {
+            self.gateway.set_ports(machine.ports.clone());
             let channel = Channel::open(machine.ports.clone())?;
             self.current_run.send_replace(Some((number, channel.opener.clone())));
             state.run = Some((number, channel));
@@ -395,6 +400,7 @@ impl MachineState {
 impl LoadedGuest for Controller {
     async fn apply_run_state(&self) {
         self.publish_allowed_run();
+        self.gateway.follow_run().await;
         if self.launcher.vm.run.is_frozen() {
             self.update_machine(&mut *self.state.lock().await).await;
         }

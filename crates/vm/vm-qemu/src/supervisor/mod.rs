@@ -6,6 +6,7 @@ mod devices;
 mod discard;
 mod flush;
 mod fuse;
+mod gateway;
 mod helper;
 mod launcher;
 mod preload;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sandplane_lifecycle::NetworkPolicy;
 use sandplane_vm::VmError;
 use sandplane_vm_process::{
     BackendContext, LoadedGuest, MemoryBacking, VmBackend, run_backend_process,
@@ -32,6 +34,7 @@ use tokio_util::sync::CancellationToken;
 use self::controller::Controller;
 use self::devices::Devices;
 pub(crate) use self::fuse::probe_fuse;
+use self::gateway::GatewaySupervisor;
 use self::launcher::Launcher;
 use crate::arguments::StartMode;
 use crate::device_state::DeviceState;
@@ -57,8 +60,9 @@ struct Load {
 struct Supervisor {
     config: SupervisorConfig,
     context: BackendContext,
-    /// Prepared for the first load, with the host's CPU settings.
+    /// Prepared for the first load, with the settings of `config`.
     spare: Mutex<Option<(Devices, Machine)>>,
+    gateway: Arc<GatewaySupervisor>,
     load: Mutex<Option<Load>>,
     reboot_count: watch::Sender<u64>,
 }
@@ -72,6 +76,7 @@ pub fn run_supervisor_process() -> io::Result<()> {
     let arguments = arguments.last_chunk().cloned().unwrap_or_default();
     flush::run_flush_if_requested(&arguments)?;
     watchdog::run_watchdog_if_requested(&arguments)?;
+    gateway::run_gateway_if_requested(&arguments)?;
     run_backend_process(MemoryBacking::File, |context| {
         let config = serde_json::from_slice(arguments[0].as_encoded_bytes())?;
         Ok(Box::new(Supervisor::start(config, context)?))
@@ -80,7 +85,14 @@ pub fn run_supervisor_process() -> io::Result<()> {
 
 impl Supervisor {
     /// Starts QEMU at once, so that its startup overlaps the download of the snapshot.
-    fn start(config: SupervisorConfig, context: BackendContext) -> io::Result<Self> {
+    fn start(mut config: SupervisorConfig, context: BackendContext) -> io::Result<Self> {
+        // The load reports a platform that this host cannot run.
+        if let Some(Ok(settings)) =
+            context.platform.as_ref().map(|platform| config.settings.select_hardware(platform))
+        {
+            config.settings = settings;
+        }
+        let gateway = GatewaySupervisor::start(config.settings.gateway.clone(), context.vm.clone());
         let devices = Devices::create(config.restore_mode, &context)?;
         let launcher =
             Launcher { settings: config.settings.clone(), vm: context.vm.clone(), devices };
@@ -90,6 +102,7 @@ impl Supervisor {
             config,
             context,
             spare,
+            gateway,
             load: Mutex::default(),
             reboot_count: watch::Sender::new(0),
         })
@@ -111,7 +124,13 @@ impl Supervisor {
         let (machine, load) = result
             .zip(load.as_mut())
             .ok_or_else(|| io::Error::other("the restore started over"))?;
-        let controller = Controller::new(launcher, state, machine?, self.reboot_count.clone())?;
+        let controller = Controller::new(
+            launcher,
+            state,
+            machine?,
+            self.reboot_count.clone(),
+            self.gateway.clone(),
+        )?;
         let controller = load.controller.insert(Arc::new(controller)).clone();
         tokio::spawn(token.run_until_cancelled_owned(controller.control_guest()));
         Ok(())
@@ -122,7 +141,7 @@ impl Supervisor {
 impl VmBackend for Supervisor {
     async fn load_guest(&self, device_state: Bytes) -> Result<(), VmError> {
         let state = DeviceState::decode(device_state)?;
-        let settings = self.config.settings.select_cpus(&state.platform)?;
+        let settings = self.config.settings.select_hardware(&state.platform)?;
         Ok(self.load_state(state, settings).await.map_err(describe_failure("load the guest"))?)
     }
 
@@ -135,6 +154,10 @@ impl VmBackend for Supervisor {
 
     fn get_guest(&self) -> Option<Arc<dyn LoadedGuest>> {
         Some(self.load.lock().as_ref()?.controller.clone()?)
+    }
+
+    async fn set_network_policy(&self, policy: NetworkPolicy) {
+        self.gateway.set_policy(policy).await;
     }
 
     async fn wait_for_reboot(&self, known_count: u64) -> Option<u64> {

@@ -7,7 +7,7 @@ use tokio::process::Command;
 
 /// Takes the root file system, an empty directory, the image and the size. The journal lets a guest
 /// boot after a crash. It and the inode tables of a sparse file are zeros already; initializing them
-/// would make the guest dirty its disk.
+/// would make the guest dirty its disk. With an inode for each block, small files cannot exhaust them.
 ///
 /// `tar` only warns about an attribute that it cannot set. Under `fakeroot` it sets no ACL, and a
 /// file with attributes loses its type. The labels of SELinux and of other systems are left out.
@@ -38,7 +38,7 @@ if [ ! -d "$1" ]; then
     exit 1
   fi
 fi
-mke2fs -q -F -t ext4 -b 4096 -O has_journal \
+mke2fs -q -F -t ext4 -b 4096 -i 4096 -O has_journal \
   -E lazy_itable_init=0,lazy_journal_init=1,root_owner=0:0 -d "$root" "$3" "$4"
 if find -H "$root" -newermt @2147483647 -printf '%Ts /%P\0' |
   LC_ALL=C sed -zE 's/"/""/g; s/^([0-9]+) (.*)/set_inode_field "\2" mtime @\1/' |

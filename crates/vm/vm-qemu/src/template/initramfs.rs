@@ -1,11 +1,12 @@
-//! The initramfs: the guest's init, its agent and the kernel modules that reach the disk.
+//! The initramfs: the guest's init, its agent, the environment, and the kernel modules that every
+//! guest has.
 
 use std::fs::{self, File};
 use std::io::{self, Cursor};
 use std::path::{Path, PathBuf};
 
 use cpio::NewcBuilder;
-use sandplane_guest_init::{AGENT_PATH, MODULE_DIRECTORY};
+use sandplane_guest_init::{AGENT_PATH, MODULE_DIRECTORY, TEMPLATE_ENVIRONMENT_NAME};
 
 use super::TemplateInputs;
 use crate::QemuError;
@@ -13,7 +14,7 @@ use crate::error::describe_failure;
 use crate::machine::create_memory_file;
 
 /// Each module follows those that it depends on. One that has no file is taken to be built in.
-const MODULE_NAMES: [&str; 12] = [
+const MODULE_NAMES: [&str; 22] = [
     "virtio_ring",
     "virtio",
     "virtio_pci_legacy_dev",
@@ -26,6 +27,18 @@ const MODULE_NAMES: [&str; 12] = [
     "mbcache",
     "jbd2",
     "ext4",
+    "failover",
+    "net_failover",
+    "virtio_net",
+    "virtio_balloon",
+    // With these the init ends the connections of a former gateway.
+    "inet_diag",
+    "tcp_diag",
+    // A container can use these, because its host loads them.
+    "fuse",
+    "overlay",
+    "loop",
+    "tun",
 ];
 const DIRECTORY_MODE: u32 = 0o040_755;
 const PROGRAM_MODE: u32 = 0o100_755;
@@ -48,6 +61,12 @@ pub(super) fn create_initramfs(inputs: &TemplateInputs) -> Result<File, QemuErro
     }
     let mut entries =
         vec![(NewcBuilder::new(MODULE_DIRECTORY).mode(DIRECTORY_MODE), Cursor::default())];
+    let environment =
+        serde_json::to_vec(&inputs.environment).expect("the serializer is infallible");
+    entries.push((
+        NewcBuilder::new(TEMPLATE_ENVIRONMENT_NAME).mode(PROGRAM_MODE),
+        Cursor::new(environment),
+    ));
     for (name, path) in files {
         let contents =
             fs::read(&path).map_err(describe_failure(format!("read {}", path.display())))?;

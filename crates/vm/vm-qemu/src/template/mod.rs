@@ -5,6 +5,7 @@ mod initramfs;
 mod trial;
 mod working_set;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
@@ -41,6 +42,8 @@ pub struct TemplateInputs {
     pub kernel_modules: Option<PathBuf>,
     /// The directory of the static `sandplane-guest-init` and `sandplane-guest-agent`.
     pub guest_programs: PathBuf,
+    /// The environment variables of every command.
+    pub environment: BTreeMap<String, String>,
     /// The VM's size. The kernel and the initramfs take the end of the disk.
     pub size: VmSize,
 }

@@ -67,7 +67,7 @@ async fn check_pending_output<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>
     snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
     destroy_vm(&*driver, &create_key(1)).await;
 
-    let unstarted = driver.create_vm(&create_key(2), GUEST_SIZE).await.unwrap();
+    let unstarted = driver.create_vm(&create_key(2), GUEST_SIZE.into()).await.unwrap();
     snapshot.restore(&*unstarted, Some(create_snapshot_id(1))).await.unwrap();
     let descriptors = fs::read_dir(format!("/proc/{}/fd", machine.find_pids().await[1])).unwrap();
     let is_memory = |path: &_| fs::read_link(path).is_ok_and(|it| it.ends_with("memory"));

@@ -94,7 +94,7 @@ async fn lazy_guest_trims_missing_pages_for_good() {
     destroy_vm(&*driver, &create_key(1)).await;
     let (parent, deleted_pages) = (snapshot.clone(), find_deleted_pages(&snapshot));
 
-    let vm = driver.create_vm(&create_key(2), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(2), GUEST_SIZE.into()).await.unwrap();
     let pager = vm.get_pager().unwrap();
     let missing = MissingPages { pages: parent.get_page_sets(), source: Bytes::new() };
     pager.mark_missing(missing).await.unwrap();

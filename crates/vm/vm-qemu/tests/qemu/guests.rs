@@ -98,7 +98,7 @@ async fn check_clones<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;
     let mut snapshot = get_template().await.clone();
     let vm = snapshot.start_vm(&*driver, &create_key(0)).await;
-    assert_eq!(run_shell(&*vm, "ls /sys/class/net").await, "lo");
+    assert_eq!(run_shell(&*vm, "ls /sys/class/net").await, "eth0\nlo");
     run_shell(&*vm, "date --set 2001-01-01").await;
     vm.freeze().await.unwrap();
     snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
@@ -122,7 +122,7 @@ async fn check_clones<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
 async fn check_invalid_state<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
     let driver = machine.open_qemu_driver().await;
     let state = &get_template().await.device_state;
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     assert_eq!(vm.get_pager().is_some(), IS_LAZY);
     assert_failed(vm.finish_restore(Bytes::new(), None).await, "QEMU did not write it");
     let foreign = [b"x", &state[..]].concat();
@@ -184,7 +184,7 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
     let start_lazy_vm = async |index| -> (Arc<dyn Vm>, Arc<dyn Pager>) {
-        let vm = driver.create_vm(&create_key(index), GUEST_SIZE).await.unwrap();
+        let vm = driver.create_vm(&create_key(index), GUEST_SIZE.into()).await.unwrap();
         let pager = vm.get_pager().unwrap();
         let missing = MissingPages { pages: template.get_page_sets(), source: Bytes::new() };
         pager.mark_missing(missing).await.unwrap();
@@ -230,7 +230,7 @@ async fn lazy_guest_is_frozen_and_captured_while_a_disk_read_is_blocked() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
     grant_lease(&*driver, PERIOD);
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
     pager.mark_missing(MissingPages { pages: pages.clone(), source: Bytes::new() }).await.unwrap();
     for batch in split_into_batches(pages[Device::Memory as usize].iter()) {

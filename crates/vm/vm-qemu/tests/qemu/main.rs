@@ -39,6 +39,7 @@ mod guests;
 mod hangs;
 mod leases;
 mod machines;
+mod network;
 mod reboots;
 mod restores;
 #[allow(dead_code, reason = "some helpers serve only the stand-in's tests")]

@@ -70,7 +70,7 @@ async fn start_with_missing_disk_page(
     let mut snapshot = get_template().await.clone();
     snapshot.pages[1].remove(&page);
     grant_lease(driver, PERIOD);
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     let (pager, pages) = (vm.get_pager().unwrap(), [Default::default(), [page].into()]);
     pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
     snapshot.restore(&*vm, Some(create_snapshot_id(0))).await.unwrap();
@@ -383,7 +383,7 @@ async fn lazy_guest_loads_its_boot_files_only_to_reboot() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
     grant_lease(&*driver, PERIOD);
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
     let boot_page = pages[1].max().unwrap();
     let is_missing = async || pager.get_missing_pages().await.unwrap().pages[1].contains(boot_page);

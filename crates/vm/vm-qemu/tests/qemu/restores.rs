@@ -22,7 +22,7 @@ async fn check_repeated_restore<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZ
     let source = template.start_vm(&*driver, &create_key(1)).await;
     run_shell(&*source, "echo -n a | tee /run/file > /file; sync").await;
     snapshot.apply_capture(&*capture(&*source, 1, None).await).await;
-    let vm = driver.create_vm(&key, GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&key, GUEST_SIZE.into()).await.unwrap();
     assert_eq!(get_write_sequence(&*vm).await, Err(VmError::Frozen));
     template.restore(&*vm, None).await.unwrap();
 
@@ -50,7 +50,7 @@ async fn check_missing_feature<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY
     let driver = machine.open_qemu_driver().await;
     let [_, layout, stream] = get_template().await.split_device_state();
     let state = [b"qemu1_tcg_pc-q35-7.2_Skylake-Server_1cpu", layout, stream].join(&b'\n');
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     assert_failed(vm.finish_restore(state.into(), None).await, "support requested features");
 }
 
@@ -59,7 +59,7 @@ async fn check_missing_feature<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY
 async fn full_host_disk_fails_an_eager_restore() {
     let machine = QemuMachine::<false>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
-    let vm = driver.create_vm(&create_key(1), GUEST_SIZE).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
     template.write_pages(&*vm).await.unwrap();
     set_file_size_limit(machine.find_pids().await[0], Some(0));
     assert_failed(vm.finish_restore(template.device_state.clone(), None).await, "File too large");
@@ -70,7 +70,7 @@ async fn full_host_disk_fails_an_eager_restore() {
 async fn lazy_restore_that_waits_for_a_page_can_start_over() {
     let (machine, key) = (QemuMachine::<true>::default(), create_key(1));
     let template = get_template().await;
-    let vm = machine.open_qemu_driver().await.create_vm(&key, GUEST_SIZE).await.unwrap();
+    let vm = machine.open_qemu_driver().await.create_vm(&key, GUEST_SIZE.into()).await.unwrap();
     let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
     pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
     let start_over = wait_for_guest(async {

@@ -42,6 +42,7 @@ pub(crate) fn create_inputs() -> (TemplateInputs, TempDir) {
         kernel: get_input_path("debian/vmlinuz"),
         kernel_modules: Some(get_input_path("debian/modules")),
         guest_programs: programs.path().to_owned(),
+        environment: BTreeMap::new(),
         size: GUEST_SIZE,
     };
     (inputs, programs)
@@ -109,7 +110,7 @@ impl Snapshot {
 
     pub(crate) async fn start_vm(&self, driver: &dyn VmDriver, key: &VmKey) -> Arc<dyn Vm> {
         grant_lease(driver, PERIOD);
-        let vm = driver.create_vm(key, GUEST_SIZE).await.unwrap();
+        let vm = driver.create_vm(key, GUEST_SIZE.into()).await.unwrap();
         self.restore(&*vm, None).await.unwrap();
         vm.run(PERIOD).await.unwrap();
         vm

@@ -9,12 +9,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, SnapshotId, VmKey, VmSize,
+    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, NetworkPolicy, SnapshotId, VmKey,
 };
 use sandplane_runtime::{Request, Response};
 use sandplane_vm::{
     AgentKey, Capture, CaptureInfo, Device, Geometry, PageWriter, RoaringBitmap, StorageNeeds, Vm,
-    VmDriver, VmError, VmLookup,
+    VmDriver, VmError, VmLookup, VmSpec,
 };
 use tokio::sync::OnceCell;
 
@@ -61,9 +61,9 @@ impl VmDriver for WindowDriver {
         })
     }
 
-    async fn create_vm(&self, key: &VmKey, size: VmSize) -> Result<Arc<dyn Vm>, VmError> {
-        let size = if size == SMALL { GUEST_SIZE } else { size };
-        Ok(Arc::new(WindowVm(self.0.create_vm(key, size).await?)))
+    async fn create_vm(&self, key: &VmKey, spec: VmSpec) -> Result<Arc<dyn Vm>, VmError> {
+        let size = if spec.size == SMALL { GUEST_SIZE } else { spec.size };
+        Ok(Arc::new(WindowVm(self.0.create_vm(key, VmSpec { size, ..spec }).await?)))
     }
 
     async fn destroy_vm(&self, permit: &DestroyPermit) -> Result<bool, VmError> {
@@ -130,6 +130,10 @@ impl Vm for WindowVm {
 
     async fn run(&self, period: LeasePeriod) -> Result<(), VmError> {
         self.0.run(period).await
+    }
+
+    async fn set_network_policy(&self, policy: NetworkPolicy) -> Result<(), VmError> {
+        self.0.set_network_policy(policy).await
     }
 
     async fn freeze(&self) -> Result<(), VmError> {

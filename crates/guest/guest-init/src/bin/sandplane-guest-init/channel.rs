@@ -9,13 +9,16 @@ use std::time::Duration;
 use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
-    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, Nonce, create_agent_socket, create_connection,
-    relay_stream, skip_past_nonce,
+    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, NetworkConfig, Nonce, create_agent_socket,
+    create_connection, relay_stream, skip_past_nonce,
 };
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::task::JoinSet;
 
+use crate::connections::abort_external_connections;
+use crate::image::replace_file;
 use crate::kernel::reseed_random_generator;
+use crate::network::configure_interface;
 use crate::process_ids::move_next_pid;
 use crate::serial_port::SerialPort;
 
@@ -29,6 +32,7 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
     let data_port = SerialPort::open(DATA_PORT_NAME)?;
     let random_device = File::open("/dev/urandom")?;
     let mut connection = JoinSet::new();
+    let mut network_config = None;
     loop {
         let mut line = Vec::new();
         // The port reads as empty until its driver has learnt that the host is connected.
@@ -39,6 +43,11 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
         let Ok(message) = serde_json::from_slice::<HostMessage>(&line) else { continue };
         if let Err(error) = set_clock(message.wall_time) {
             eprintln!("cannot set the clock to {:?}: {error}", message.wall_time);
+        }
+        if let Some(config) = message.network
+            && let Err(error) = attach_gateway(config, &mut network_config)
+        {
+            eprintln!("cannot configure the network: {error}");
         }
         if let Some(handshake) = message.handshake {
             if let Err(error) = reseed_random_generator(&random_device, handshake.entropy) {
@@ -51,6 +60,21 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
             connection.spawn(serve_connection(data_port.clone(), handshake.nonce));
         }
     }
+}
+
+/// Keeps what root has changed since `applied_config` was applied, unless `config` is another.
+fn attach_gateway(
+    config: NetworkConfig,
+    applied_config: &mut Option<NetworkConfig>,
+) -> io::Result<()> {
+    let abort_result = abort_external_connections(config.address);
+    if *applied_config != Some(config) {
+        configure_interface(config)?;
+        let text = format!("nameserver {}\noptions edns0\n", config.gateway);
+        replace_file("/etc/resolv.conf".as_ref(), text.as_bytes())?;
+        *applied_config = Some(config);
+    }
+    abort_result
 }
 
 fn set_clock(wall_time: Duration) -> anyhow::Result<()> {

@@ -4,8 +4,6 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use rustix::net::{AddressFamily, SocketType, socket};
-
 const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
 
@@ -20,7 +18,7 @@ struct EntropyInput {
 /// # Safety
 ///
 /// `request` must read at most `argument`, and write nothing.
-unsafe fn call_ioctl<T>(
+pub(crate) unsafe fn call_ioctl<T>(
     file: BorrowedFd<'_>,
     request: libc::Ioctl,
     argument: &T,
@@ -40,14 +38,4 @@ pub(crate) fn reseed_random_generator(device: &File, bytes: [u8; 32]) -> io::Res
         call_ioctl(device.as_fd(), RNDADDENTROPY, &input)?;
         call_ioctl(device.as_fd(), RNDRESEEDCRNG, &())
     }
-}
-
-pub(crate) fn enable_loopback() -> io::Result<()> {
-    let socket = socket(AddressFamily::INET, SocketType::DGRAM, None)?;
-    // SAFETY: `ifreq` is plain data, for which zeros are valid.
-    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-    request.ifr_name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
-    request.ifr_ifru.ifru_flags = libc::IFF_UP as libc::c_short;
-    // SAFETY: the request reads one `ifreq`.
-    unsafe { call_ioctl(socket.as_fd(), libc::SIOCSIFFLAGS as libc::Ioctl, &request) }
 }

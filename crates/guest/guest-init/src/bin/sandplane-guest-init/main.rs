@@ -10,7 +10,10 @@
 mod agent_executable;
 mod boot;
 mod channel;
+mod connections;
+mod image;
 mod kernel;
+mod network;
 mod process_ids;
 mod serial_port;
 

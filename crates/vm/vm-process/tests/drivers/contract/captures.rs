@@ -48,7 +48,7 @@ async fn restore_continues_from_a_capture<M: Machine>() {
     set_background_writes(&*vm, range, 60 << 20).await;
     let saved = capture(&*vm, 1, None).await;
 
-    let restored = driver.create_vm(&create_key(2), SMALL).await.unwrap();
+    let restored = driver.create_vm(&create_key(2), SMALL.into()).await.unwrap();
     let data = read_captured(&*saved, Device::Memory).await.unwrap();
     restored.write_pages(Device::Memory, &saved.info().pages[0], data).await.unwrap();
     let device_state = saved.info().device_state.clone();

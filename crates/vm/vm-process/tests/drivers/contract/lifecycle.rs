@@ -27,7 +27,7 @@ test_both_drivers!(
 async fn destroy_ends_the_vm_and_is_idempotent<M: Machine>() {
     let (_machine, driver, vm) = start_machine::<M>().await;
     for index in [10, 2] {
-        driver.create_vm(&create_key(index), SMALL).await.unwrap();
+        driver.create_vm(&create_key(index), SMALL.into()).await.unwrap();
     }
     assert_eq!(driver.list_vms().await.unwrap(), [1, 2, 10].map(create_key));
     for (index, is_exit_verified) in [(1, true), (1, false), (3, false)] {
@@ -43,10 +43,10 @@ async fn destroy_ends_the_vm_and_is_idempotent<M: Machine>() {
 async fn cancelled_create_can_be_destroyed_or_repeated<M: Machine>() {
     let machine = M::default();
     let (driver, key) = (machine.open_driver().await, create_key(1));
-    drop(driver.create_vm(&key, SMALL).now_or_never());
+    drop(driver.create_vm(&key, SMALL.into()).now_or_never());
     destroy_vm(&*driver, &key).await;
     assert_eq!(driver.list_vms().await.unwrap(), []);
-    drop(driver.create_vm(&key, SMALL).now_or_never());
+    drop(driver.create_vm(&key, SMALL.into()).now_or_never());
     assert_eq!(get_write_sequence(&*boot_vm(&*driver, &key, SMALL).await).await, Ok(0));
 }
 
@@ -54,15 +54,15 @@ async fn create_resets_only_a_vm_that_never_ran<M: Machine>() {
     let machine = M::default();
     let (driver, key) = (machine.open_driver().await, create_key(1));
     let (pages, data) = (RoaringBitmap::from([0]), Bytes::from(vec![1; PAGE]));
-    let vm = driver.create_vm(&key, SMALL).await.unwrap();
+    let vm = driver.create_vm(&key, SMALL.into()).await.unwrap();
     assert_eq!((vm.is_frozen().await, vm.has_run().await), (Ok(true), Ok(false)));
     vm.write_pages(Device::Memory, &pages, data.clone()).await.unwrap();
-    assert_failed(driver.create_vm(&key, VmSize::DEFAULT).await, "already exists");
+    assert_failed(driver.create_vm(&key, VmSize::DEFAULT.into()).await, "already exists");
 
     let vm = boot_vm(&*driver, &key, SMALL).await;
     fill_memory_page(&*vm, 1, 2).await;
     assert_eq!(vm.has_run().await, Ok(true));
-    assert_failed(driver.create_vm(&key, SMALL).await, "has run");
+    assert_failed(driver.create_vm(&key, SMALL.into()).await, "has run");
     assert_failed(vm.write_pages(Device::Memory, &pages, data).await, "has run");
     assert_failed(vm.finish_restore(Bytes::new(), None).await, "has run");
     assert_eq!(read_memory(&*vm, 2 * PAGE).await, [[0; PAGE], [2; PAGE]].concat());
@@ -72,8 +72,8 @@ async fn restore_rejects_invalid_input<M: Machine>() {
     let machine = M::default();
     let (driver, key) = (machine.open_driver().await, create_key(1));
     let unaligned = VmSize { memory_bytes: 1, ..SMALL };
-    assert_failed(driver.create_vm(&key, unaligned).await, "Memory size 1");
-    let vm = driver.create_vm(&key, SMALL).await.unwrap();
+    assert_failed(driver.create_vm(&key, unaligned.into()).await, "Memory size 1");
+    let vm = driver.create_vm(&key, SMALL.into()).await.unwrap();
     let write_page = async |page, length| {
         vm.write_pages(Device::Memory, &RoaringBitmap::from([page]), vec![1; length].into()).await
     };

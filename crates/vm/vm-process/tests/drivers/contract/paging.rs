@@ -41,7 +41,7 @@ async fn start_lazy_vm<M: Machine, const N: usize>(
     let machine = M::default();
     let driver = machine.open_driver().await;
     grant_lease(&*driver, PERIOD);
-    let vm = driver.create_vm(&create_key(1), SMALL).await.unwrap();
+    let vm = driver.create_vm(&create_key(1), SMALL.into()).await.unwrap();
     let pager = vm.get_pager().unwrap();
     let missing = MissingPages { pages: create_memory_set(pages), source: SOURCE };
     pager.mark_missing(missing).await.unwrap();

@@ -1,0 +1,181 @@
+//! The guest's DNS server, which forwards the queries that the policy allows.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use sandplane_lifecycle::{DomainName, Instant};
+use simple_dns::rdata::{OPT, RData};
+use simple_dns::{
+    CLASS, Name, OPCODE, Packet, PacketFlag, QTYPE, Question, RCODE, ResourceRecord, TYPE,
+};
+
+use crate::egress::Egress;
+use crate::filter::{allows_query, to_guest_address};
+use crate::{DNS_PORT, GATEWAY_ADDRESS, HostNetwork, Transport};
+
+pub(crate) const RESOLVER_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GATEWAY_ADDRESS, DNS_PORT);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_QUERY_BYTES: usize = 512;
+const MAX_REPLY_BYTES: u16 = 4096;
+const STATIC_NAME_TTL_SECONDS: u32 = 60;
+
+/// One query in progress.
+pub(crate) struct Lookup<S> {
+    /// Has one question.
+    query: Packet<'static>,
+    /// The socket of each attempt that has not failed. A late reply to an earlier one counts too.
+    sockets: Vec<S>,
+    attempt_count: usize,
+    retry_time: Instant,
+}
+
+impl<S> Lookup<S> {
+    fn new(id: u16, question: Question<'static>) -> Self {
+        let mut query = Packet::new_query(id);
+        query.set_flags(PacketFlag::RECURSION_DESIRED);
+        query.questions.push(question);
+        Self { query, sockets: Vec::new(), attempt_count: 0, retry_time: Instant::default() }
+    }
+
+    /// Takes only the id, the question and the reply size from a guest's query, so that no other
+    /// field carries data past the policy. Returns `None` unless `bytes` are an ordinary query.
+    pub(crate) fn from_query(bytes: &[u8]) -> Option<Self> {
+        let packet = Packet::parse(bytes.get(..MAX_QUERY_BYTES).unwrap_or(bytes)).ok()?;
+        let [question] = &packet.questions[..] else { return None };
+        if packet.has_flags(PacketFlag::RESPONSE) || packet.opcode() != OPCODE::StandardQuery {
+            return None;
+        }
+        let mut lookup = Self::new(packet.id(), question.clone().into_owned());
+        *lookup.query.opt_mut() = packet.opt().map(|options| OPT {
+            udp_packet_size: options.udp_packet_size.min(MAX_REPLY_BYTES),
+            opt_codes: Vec::new(),
+            ..*options
+        });
+        Some(lookup)
+    }
+
+    /// Returns a query for the addresses of `name`.
+    pub(crate) fn from_name(id: u16, name: &DomainName) -> Self {
+        let name = Name::new_unchecked(name.as_str()).into_owned();
+        Self::new(id, Question::new(name, TYPE::A.into(), CLASS::IN.into(), false))
+    }
+
+    /// Returns the reply once there is one. It can report a failure.
+    pub(crate) fn poll_reply<H: HostNetwork<Socket = S>>(
+        &mut self,
+        egress: &mut Egress<H>,
+    ) -> Option<Vec<u8>> {
+        if let Some(reply) = self.answer_locally(egress).or_else(|| self.receive_reply(egress)) {
+            return Some(reply);
+        }
+        while self.sockets.is_empty() || egress.poll_deadline(self.retry_time) {
+            if self.attempt_count == MAX_ATTEMPT_COUNT {
+                return Some(self.encode_reply(RCODE::ServerFailure, &[]));
+            }
+            // An attempt that waits for bandwidth does not count.
+            let socket = self.send_query(egress).transpose()?;
+            self.sockets.extend(socket);
+            self.attempt_count += 1;
+            self.retry_time = egress.now() + ATTEMPT_TIMEOUT;
+        }
+        None
+    }
+
+    fn answer_locally<H>(&self, egress: &Egress<H>) -> Option<Vec<u8>> {
+        let Question { qname, qtype, .. } = &self.query.questions[0];
+        // A dot inside a label would make the policy see another name than the server does.
+        let labels = qname
+            .as_bytes()
+            .map(|label| str::from_utf8(label).ok().filter(|text| !text.contains('.')));
+        let labels: Option<Vec<_>> = labels.collect();
+        let name = labels.and_then(|labels| labels.join(".").parse::<DomainName>().ok());
+        if !allows_query(&egress.policy, name.as_ref()) {
+            return Some(self.encode_reply(RCODE::NameError, &[]));
+        }
+        let entries = egress.settings.static_names.iter();
+        let addresses: Vec<_> = entries
+            .filter(|entry| Some(&entry.name) == name.as_ref())
+            .map(|entry| to_guest_address(entry.address))
+            .collect();
+        match (qtype, addresses.is_empty()) {
+            (QTYPE::TYPE(TYPE::A), false) => Some(self.encode_reply(RCODE::NoError, &addresses)),
+            // A guest has no IPv6 route.
+            (QTYPE::TYPE(TYPE::AAAA), _) | (_, false) => {
+                Some(self.encode_reply(RCODE::NoError, &[]))
+            }
+            _ if egress.settings.dns_servers.is_empty() => {
+                Some(self.encode_reply(RCODE::NameError, &[]))
+            }
+            _ => None,
+        }
+    }
+
+    fn send_query<H: HostNetwork<Socket = S>>(
+        &self,
+        egress: &mut Egress<H>,
+    ) -> io::Result<Option<S>> {
+        let query = self.query.build_bytes_vec().map_err(io::Error::other)?;
+        let mut socket = egress.connect_dns_server(Transport::Udp, self.attempt_count)?;
+        Ok(egress.send(Transport::Udp, &mut socket, &query)?.map(|_| socket))
+    }
+
+    fn receive_reply<H: HostNetwork<Socket = S>>(
+        &mut self,
+        egress: &mut Egress<H>,
+    ) -> Option<Vec<u8>> {
+        let (mut buffer, mut reply) = ([0; MAX_REPLY_BYTES as usize], None);
+        let id = self.query.id().to_be_bytes();
+        self.sockets.retain_mut(|socket| {
+            match egress.receive(Transport::Udp, socket, &mut buffer) {
+                Ok(Some(length)) if buffer[..length].starts_with(&id) => {
+                    reply = Some(buffer[..length].to_vec());
+                    false
+                }
+                result => matches!(result, Ok(None)),
+            }
+        });
+        reply
+    }
+
+    fn encode_reply(&self, code: RCODE, addresses: &[Ipv4Addr]) -> Vec<u8> {
+        let mut reply = Packet::new_reply(self.query.id());
+        reply.set_flags(PacketFlag::RECURSION_DESIRED | PacketFlag::RECURSION_AVAILABLE);
+        *reply.rcode_mut() = code;
+        reply.questions.clone_from(&self.query.questions);
+        reply.answers.extend(addresses.iter().map(|&address| {
+            let name = self.query.questions[0].qname.clone();
+            ResourceRecord::new(name, CLASS::IN, STATIC_NAME_TTL_SECONDS, RData::A(address.into()))
+        }));
+        reply.build_bytes_vec().unwrap_or_default()
+    }
+}
+
+/// Returns the IPv4 addresses in `reply`, as a guest names them.
+pub(crate) fn parse_addresses(reply: &[u8]) -> Vec<Ipv4Addr> {
+    let answers = Packet::parse(reply).map(|packet| packet.answers).unwrap_or_default();
+    let get_address = |record: ResourceRecord| match record.rdata {
+        RData::A(address) => Some(to_guest_address(address.into())),
+        _ => None,
+    };
+    answers.into_iter().filter_map(get_address).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sandplane_fuzzing::fuzz_decoder;
+
+    use super::*;
+
+    #[test]
+    fn mutated_messages_are_parsed_in_bounded_memory() {
+        let lookup = Lookup::<()>::from_name(7, &"git.example".parse().unwrap());
+        fuzz_decoder(&lookup.query.build_bytes_vec().unwrap(), 10_000, |bytes| {
+            let lookup = Lookup::<()>::from_query(bytes);
+            lookup.is_some_and(|lookup| !lookup.encode_reply(RCODE::NameError, &[]).is_empty())
+        });
+        let reply = lookup.encode_reply(RCODE::NoError, &[Ipv4Addr::new(192, 0, 2, 1); 2]);
+        fuzz_decoder(&reply, 10_000, |bytes| !parse_addresses(bytes).is_empty());
+    }
+}
