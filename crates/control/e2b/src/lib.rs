@@ -14,6 +14,7 @@ mod input_stream;
 mod javascript;
 mod lifecycle;
 mod listing;
+mod network;
 mod options;
 mod python;
 mod response_length;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use http::{Method, Uri};
 use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
@@ -85,6 +86,7 @@ pub fn create_router(
         .route("/sandboxes/{id}", get(lifecycle::get_sandbox))
         .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
         .route("/v2/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
+        .route("/sandboxes/{id}/network", put(network::update_network))
         .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))
         .route_layer(from_fn_with_state(adapter.clone(), credentials::require_api_key))
         .route("/healthz", get("ok\n"))

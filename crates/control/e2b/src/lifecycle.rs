@@ -26,7 +26,7 @@ use crate::sandbox::{
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
 
-async fn read_options<T: DeserializeOwned>(body: Body) -> Result<T, E2bError> {
+pub(crate) async fn read_options<T: DeserializeOwned>(body: Body) -> Result<T, E2bError> {
     Ok(parse_json(&read_body(body, MAX_JSON_BYTES).await?)?)
 }
 
@@ -224,6 +224,7 @@ impl Adapter {
             memory_bytes: options.memory_mebibytes.map(|mebibytes| u64::from(mebibytes) << 20),
             metadata: Some(metadata),
             max_unsaved_age_seconds: options.parse_max_unsaved_age()?,
+            network: Some(options.parse_network_policy()?),
             ..CreateSession::new(id.clone())
         };
         match self.client.create_session(&request).await {

@@ -38,7 +38,8 @@ pub(crate) fn parse_policy(options: &Options, lists: &Options) -> Result<Network
     let allow_out: DestinationList = parse_option(lists, allow_name)?.unwrap_or_default();
     // As in E2B, these are allowed only together with a domain. The guest's own resolver needs no entry.
     let dns_servers: Vec<IpAddr> = parse_option(lists, servers_name)?.unwrap_or_default();
-    let dns_servers = dns_servers.into_iter().filter(|_| allow_out.has_names()).map(Destination::Address);
+    let dns_servers =
+        dns_servers.into_iter().filter(|_| allow_out.has_names()).map(Destination::Address);
     let destinations = Vec::from_iter(allow_out.as_slice().iter().cloned().chain(dns_servers));
     Ok(NetworkPolicy {
         allow_internet_access: parse_option(options, ACCESS_OPTION)?.unwrap_or(true),
@@ -55,7 +56,9 @@ pub(crate) async fn update_network(
 ) -> Result<StatusCode, E2bError> {
     let (id, options): (_, Options) = (parse_id(&id)?, read_options(body).await?);
     check_options(&options, |name, _| {
-        (name == ACCESS_OPTION || LIST_OPTIONS.contains(&name)).then_some(()).ok_or_else(String::new)
+        (name == ACCESS_OPTION || LIST_OPTIONS.contains(&name))
+            .then_some(())
+            .ok_or_else(String::new)
     })?;
     let policy = parse_policy(&options, &options)?;
     require_complete(adapter.find_session(&id).await?)?;

@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::{TemplateName, Timeouts};
+use sandplane_lifecycle::{NetworkPolicy, TemplateName, Timeouts};
 use sandplane_protocol::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::error::E2bError;
+use crate::network::{ACCESS_OPTION, LIST_OPTIONS, parse_policy};
 use crate::sandbox::RESERVED_PREFIX;
 
 const MEMORY_REASON: &str = "a snapshot always includes the memory";
@@ -94,7 +95,7 @@ impl CreateOptions {
                 json!({ "enabled": self.has_auto_resume() }),
                 "its only field is the boolean `enabled`",
             ),
-            "allow_internet_access" => require_value(value, false, "a guest has no network"),
+            ACCESS_OPTION => Ok(()),
             "cpuCount" => require_size(value, cpu_count.into()),
             // As in E2B, access always needs a token.
             "secure" => Ok(()),
@@ -103,10 +104,14 @@ impl CreateOptions {
         check_options(&self.network, |name, value| match name {
             "allowPublicTraffic" if value.is_boolean() => Ok(()),
             "exposeLocalhostPorts" => require_value(value, true, "all guest ports are on loopback"),
-            // A guest has no network, which satisfies any list.
-            "denyOut" => Ok(()),
+            _ if LIST_OPTIONS.contains(&name) => Ok(()),
             _ => Err(String::new()),
-        })
+        })?;
+        self.parse_network_policy().map(drop)
+    }
+
+    pub(crate) fn parse_network_policy(&self) -> Result<NetworkPolicy, E2bError> {
+        parse_policy(&self.other, &self.network)
     }
 
     pub(crate) fn has_auto_resume(&self) -> bool {
@@ -163,7 +168,7 @@ fn is_empty(value: &Value) -> bool {
 }
 
 /// Applies `check_option` to each option that is not empty. Its error is appended to the refusal.
-fn check_options(
+pub(crate) fn check_options(
     options: &BTreeMap<String, Value>,
     check_option: impl Fn(&str, &Value) -> Result<(), String>,
 ) -> Result<(), E2bError> {

@@ -205,6 +205,12 @@ impl Adapter {
             "memoryMB": session.memory_bytes >> 20,
             "diskSizeMB": session.disk_bytes >> 20,
             "metadata": get_visible_metadata(session),
+            "allowInternetAccess": session.network.allow_internet_access,
+            "network": {
+                "allowOut": session.network.allow_out,
+                "denyOut": session.network.deny_out,
+                "allowPublicTraffic": session.metadata.contains_key(PUBLIC_PORTS_KEY),
+            },
             "lifecycle": { "onTimeout": "pause", "autoResume": has_auto_resume(session) },
         }))
     }

@@ -35,6 +35,7 @@ mod fleet;
 mod guest;
 mod guest_route;
 mod inspection;
+mod network;
 mod resume;
 mod rollback_watch;
 mod store;

@@ -9,7 +9,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
-    SessionLineage, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
+    SessionLineage, SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -134,6 +134,9 @@ pub struct Assignment {
     /// Replaces the host's `max_unsaved_age`. Zero means no bound.
     #[tag(28)]
     pub max_unsaved_age: Option<Duration>,
+    /// What the guest may reach.
+    #[tag(32)]
+    pub network: SessionNetwork,
 }
 
 impl Assignment {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
-    Integrity, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName, VmId,
-    VmPlatform, VmSize,
+    Integrity, NetworkPolicy, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName,
+    VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -70,6 +70,14 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub max_unsaved_age_generation: Generation,
+    /// What the guest may reach.
+    #[schema(value_type = NetworkPolicySchema)]
+    #[serde(default)]
+    pub network: NetworkPolicy,
+    /// Rises with every change of `network`.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub network_generation: Generation,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -123,6 +131,10 @@ pub struct CreateSession {
     /// bound. Default: the hosts' `--max-unsaved-age`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_unsaved_age_seconds: Option<u64>,
+    /// What the guest may reach. Default: every public address.
+    #[schema(value_type = Option<NetworkPolicySchema>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network: Option<NetworkPolicy>,
 }
 
 impl CreateSession {
@@ -135,6 +147,7 @@ impl CreateSession {
             disk_bytes: None,
             metadata: None,
             max_unsaved_age_seconds: None,
+            network: None,
         }
     }
 }
@@ -173,6 +186,36 @@ pub struct SetMaxUnsavedAge {
     /// At most 365 days, or 0 for no bound. Default: the hosts' `--max-unsaved-age`.
     pub seconds: Option<u64>,
     /// The session's `max_unsaved_age_generation`, which makes a late duplicate of the request void.
+    /// Default: its value when the request arrives.
+    #[schema(value_type = Option<u64>)]
+    pub generation: Option<Generation>,
+}
+
+/// Limits on a guest's outbound connections. A destination is an IP address, a CIDR range, a domain or
+/// `*.DOMAIN`.
+#[derive(ToSchema)]
+#[schema(as = NetworkPolicy)]
+#[expect(dead_code, reason = "only describes the JSON of `NetworkPolicy`")]
+struct NetworkPolicySchema {
+    /// Whether a destination that neither list matches is allowed. Default: true.
+    #[schema(required = false)]
+    allow_internet_access: bool,
+    /// At most 256 allowed destinations. They take precedence over `deny_out`.
+    #[schema(required = false)]
+    allow_out: Vec<String>,
+    /// At most 256 refused destinations.
+    #[schema(required = false)]
+    deny_out: Vec<String>,
+}
+
+/// Body of `PUT /v1/sessions/{id}/network`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetNetworkPolicy {
+    /// Replaces the whole policy.
+    #[schema(value_type = NetworkPolicySchema)]
+    pub network: NetworkPolicy,
+    /// The session's `network_generation`, which makes a late duplicate of the request void.
     /// Default: its value when the request arrives.
     #[schema(value_type = Option<u64>)]
     pub generation: Option<Generation>,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Capacity, ClusterId, HostFaults, HostId, Incarnation, LogIndex, LogStatus,
-    SessionId, StoreId, TimelineId, Timeouts, VmEvidence, VmId, VmKey, VmPlatform,
+    AssignmentUpdate, Capacity, ClusterId, Generation, HostFaults, HostId, Incarnation, LogIndex,
+    LogStatus, SessionId, StoreId, TimelineId, Timeouts, VmEvidence, VmId, VmKey, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -305,4 +305,26 @@ pub struct UploadProgress {
 impl Rpc for ListUploads {
     const PATH: &'static str = "/node/v5/uploads";
     type Reply = Vec<UploadProgress>;
+}
+
+/// Coordinator to host: succeeds once a VM has a network policy, or a later one.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct ConfirmNetworkPolicy {
+    /// The agent that may answer.
+    #[tag(1, required)]
+    pub recipient: HostIdentity,
+    /// The VM's session.
+    #[tag(2, required)]
+    pub session: SessionId,
+    /// The VM.
+    #[tag(3)]
+    pub vm: VmId,
+    /// The version of the policy.
+    #[tag(4)]
+    pub generation: Generation,
+}
+
+impl Rpc for ConfirmNetworkPolicy {
+    const PATH: &'static str = "/node/v5/network-policy";
+    type Reply = ();
 }

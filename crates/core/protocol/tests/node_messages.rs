@@ -35,6 +35,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         first_epoch: Epoch(1),
         metadata: [("a".to_owned(), "b".to_owned())].into(),
         idle_timeout: None,
+        network: Default::default(),
         idle_timeout_version: Default::default(),
         is_drain: false,
         deferred_drain_epoch: None,

@@ -9,8 +9,8 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
-    AssignmentUpdate, HostLease, HostView, Instant, Intent, LogIndex, LogStatus, Observation,
-    SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
+    AssignmentUpdate, Generation, HostLease, HostView, Instant, Intent, LogIndex, LogStatus,
+    Observation, SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::{HostIdentity, LogPosition};
@@ -101,6 +101,8 @@ pub(crate) struct VmSlot {
     pub(crate) found_size: OnceLock<VmSize>,
     /// Set before the machine observes that the VM is alive.
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
+    /// The version of the network policy that this agent has given the VM. Locked during an update.
+    pub(crate) network_generation: tokio::sync::Mutex<Generation>,
     /// Alive while the VM may lack a page.
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// The pages that the host's disk has lost, and whose repair has failed.
@@ -285,6 +287,7 @@ impl Host {
             key,
             assigned_index: Mutex::default(),
             is_reported: AtomicBool::new(false),
+            network_generation: Default::default(),
             found_size: OnceLock::new(),
             vm: Mutex::new(None),
             paging: Mutex::default(),

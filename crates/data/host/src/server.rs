@@ -8,8 +8,9 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostFaults, VmKey};
 use sandplane_protocol::node::{
-    ConfirmChallengeMiss, FindStoreChallenge, FindStoreMarker, GUEST_PATH_PREFIX, GetHostEvidence,
-    GetTrustedStoreId, HostIdentity, ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
+    ConfirmChallengeMiss, ConfirmNetworkPolicy, FindStoreChallenge, FindStoreMarker,
+    GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, ListUploads, ListVms,
+    ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -20,6 +21,7 @@ use sandplane_runtime::{Disk, Request, Response, Runtime};
 use crate::coordinator::evidence::{EvidenceSources, get_host_evidence};
 use crate::coordinator::log_position::TrustedId;
 use crate::host::Host;
+use crate::vm::network::wait_for_policy;
 use crate::{HostConfig, metrics, proxy};
 
 /// The host, once it is registered.
@@ -43,6 +45,7 @@ pub(crate) fn create_router(
         .route(FindStoreChallenge::PATH, post(find_store_challenge))
         .route(ConfirmChallengeMiss::PATH, post(confirm_challenge_miss))
         .route(GetHostEvidence::PATH, post(get_host_evidence).with_state(sources))
+        .route(ConfirmNetworkPolicy::PATH, post(confirm_network_policy))
         .route(ListVms::PATH, post(list_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
@@ -130,6 +133,18 @@ async fn confirm_challenge_miss(
 ) -> Result<Message<()>, ApiError> {
     get_recipient(&registered, &request.recipient)?.record_challenge_miss(request.store_id);
     Ok(Message(()))
+}
+
+async fn confirm_network_policy(
+    State(registered): State<Registered>,
+    Message(request): Message<ConfirmNetworkPolicy>,
+) -> Result<Message<()>, ApiError> {
+    let host = get_recipient(&registered, &request.recipient)?;
+    let slot = host.state.lock().vms.get(&(request.session, request.vm)).cloned();
+    match slot {
+        Some(slot) if wait_for_policy(host, &slot, request.generation).await => Ok(Message(())),
+        _ => Err(ErrorCode::Unavailable.with_message("the VM has not received the policy yet")),
+    }
 }
 
 async fn list_vms(

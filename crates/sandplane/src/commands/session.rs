@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use sandplane_client::{Client, ClientError, Device, Outcome};
-use sandplane_lifecycle::{Epoch, HostId, SessionId, SessionState, TemplateName};
+use sandplane_lifecycle::{
+    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, TemplateName,
+};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
@@ -53,6 +55,15 @@ enum SessionCommand {
         /// hosts']
         #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
         max_unsaved_age: Option<u64>,
+        #[command(flatten)]
+        network: PolicyArguments,
+    },
+    /// Replace what a session's guest may reach; without flags, every public address
+    SetNetwork {
+        /// The session
+        id: SessionId,
+        #[command(flatten)]
+        network: PolicyArguments,
     },
     /// Show a session
     Get {
@@ -141,6 +152,29 @@ impl Target {
 }
 
 #[derive(Args)]
+struct PolicyArguments {
+    /// Refuse every destination that --allow-out does not list
+    #[arg(long)]
+    no_internet_access: bool,
+    /// Allowed IP addresses, CIDR ranges, domains and *.DOMAINs; they take precedence over --deny-out
+    #[arg(long, value_name = "DESTINATIONS", value_delimiter = ',')]
+    allow_out: Vec<Destination>,
+    /// Refused destinations
+    #[arg(long, value_name = "DESTINATIONS", value_delimiter = ',')]
+    deny_out: Vec<Destination>,
+}
+
+impl PolicyArguments {
+    fn into_policy(self) -> anyhow::Result<NetworkPolicy> {
+        Ok(NetworkPolicy {
+            allow_internet_access: !self.no_internet_access,
+            allow_out: self.allow_out.try_into().context("invalid --allow-out")?,
+            deny_out: self.deny_out.try_into().context("invalid --deny-out")?,
+        })
+    }
+}
+
+#[derive(Args)]
 struct Position {
     /// The session
     id: SessionId,
@@ -175,7 +209,15 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
     let client = connection.create_client()?;
     let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
-        SessionCommand::Create { id, template, memory, disk, metadata, max_unsaved_age } => {
+        SessionCommand::Create {
+            id,
+            template,
+            memory,
+            disk,
+            metadata,
+            max_unsaved_age,
+            network,
+        } => {
             let request = CreateSession {
                 id: id.unwrap_or_else(|| client.generate_session_id()),
                 template,
@@ -183,9 +225,13 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 disk_bytes: disk,
                 metadata: Some(metadata.into_iter().collect()),
                 max_unsaved_age_seconds: max_unsaved_age,
+                network: Some(network.into_policy()?),
             };
             let result = client.create_session(&request).await;
             result.with_context(|| format!("cannot create session {}", request.id))?
+        }
+        SessionCommand::SetNetwork { id, network } => {
+            client.set_network_policy(&id, &network.into_policy()?).await?
         }
         SessionCommand::Get { id } => client.get_session(&id).await?,
         SessionCommand::History { id } => return show_history(&client, &id, format).await,

@@ -313,8 +313,9 @@ async fn invalid_credentials_and_unsupported_calls_change_nothing() {
         .await
         .expect_error(501, "memory=false");
     for (name, value, status, text) in [
-        ("allow_internet_access", json!(true), 501, "allow_internet_access=true"),
-        ("network", json!({ "allowOut": ["example.test"] }), 501, "allowOut"),
+        ("allow_internet_access", json!("no"), 400, "allow_internet_access"),
+        ("network", json!({ "allowOut": ["https://example.test"] }), 400, "allowOut"),
+        ("network", json!({ "egressProxy": { "address": "a" } }), 501, "egressProxy"),
         ("autoPause", json!(false), 501, "never kills"),
         ("autoResume", json!({ "policy": "off" }), 501, "autoResume"),
         ("cpuCount", json!(2), 501, "fixes it at 1"),

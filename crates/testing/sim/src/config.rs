@@ -55,6 +55,8 @@ pub struct ClusterConfig {
     pub guest_time_per_mib: Duration,
     /// Whether the VM driver can count dirty pages.
     pub counts_dirty_pages: bool,
+    /// How often each guest sends datagrams through its gateway, if at all.
+    pub guest_send_interval: Option<Duration>,
     /// Hardware of every machine.
     pub machine: MachineConfig,
     /// Clock rate errors in parts per million, which replace that of `machine`.
@@ -100,6 +102,7 @@ impl Default for ClusterConfig {
             vm_latencies: vm.latencies,
             guest_time_per_mib: vm.guest_time_per_mib,
             counts_dirty_pages: vm.counts_dirty_pages,
+            guest_send_interval: vm.guest_send_interval,
             machine: MachineConfig::default(),
             clock_drifts_ppm: BTreeMap::new(),
             network: NetworkConfig::default(),

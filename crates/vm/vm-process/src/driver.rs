@@ -16,7 +16,9 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmPlatform, VmSize};
+use sandplane_lifecycle::{
+    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmPlatform, VmSize,
+};
 use sandplane_page_store::{DriverInstance, validate_geometry};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
 use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, VmSpec, describe_failure};

@@ -214,7 +214,11 @@ fn describe_network_card(link: RawFd) -> Options {
         // QEMU would announce the card after each restore, which starts a gateway.
         ("-global", "migration.announce-rounds=0".into()),
         ("-netdev", format!("dgram,id=network,local.type=fd,local.str={link}")),
-        ("-device", format!("virtio-net-pci,netdev=network,mac={address},romfile=")),
+        // Without `guest_announce=off`, that setting makes QEMU 10.0 crash when the guest resets the card.
+        (
+            "-device",
+            format!("virtio-net-pci,netdev=network,mac={address},romfile=,guest_announce=off"),
+        ),
     ]
 }
 

@@ -10,6 +10,7 @@ mod fleet;
 mod guest_proxy;
 mod hosts;
 mod inspection;
+mod network;
 mod problems;
 mod resume;
 mod sessions;
@@ -22,7 +23,7 @@ mod waiters;
 use std::sync::Arc;
 
 use axum::middleware::from_fn_with_state;
-use axum::routing::{any, get, post};
+use axum::routing::{any, get, post, put};
 use axum::{Json, Router};
 use sandplane_lifecycle::{Accepted, Command};
 use sandplane_protocol::ApiError;
@@ -43,6 +44,7 @@ use crate::node::Node;
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
+        network::set_network_policy,
         verification::verify_session,
         verification::report_template_damage,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
@@ -72,6 +74,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
+        .route("/v1/sessions/{id}/network", put(network::set_network_policy))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/cluster", get(cluster::get_cluster))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use futures::future::select;
-use sandplane_lifecycle::{ClusterState, Refusal, Session, SessionCommand, SessionId};
+use sandplane_lifecycle::{ClusterState, Refusal, SessionCommand, SessionId};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::node::ConfirmNetworkPolicy;
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -57,15 +57,19 @@ async fn wait_until_in_force(node: &Node, id: &SessionId) -> Result<(), ApiError
     let (recipient, generation) = (get_identity(&state, host)?, session.network().generation);
     let request = ConfirmNetworkPolicy { recipient, session: id.clone(), vm, generation };
     let confirmation = async {
-        let result = node.create_host_client(host_id).call(host.url(), &request, HOST_TIMEOUT).await;
+        let result =
+            node.create_host_client(host_id).call(host.url(), &request, HOST_TIMEOUT).await;
         result.map_err(|error| {
             ErrorCode::Unavailable.with_message(format_args!(
                 "the network policy is recorded, but host {host_id} has not confirmed it: {error}"
             ))
         })
     };
-    let end_of_lease = wait_for_session(node, id, (HOST_TIMEOUT, "the host to apply the network policy"), |_, current| {
-        (current.get_leased_vm() != Some((host_id, vm))).then_some(Ok(()))
-    });
+    let end_of_lease = wait_for_session(
+        node,
+        id,
+        (HOST_TIMEOUT, "the host to apply the network policy"),
+        |_, current| (current.get_leased_vm() != Some((host_id, vm))).then_some(Ok(())),
+    );
     select(pin!(end_of_lease), pin!(confirmation)).await.factor_first().0
 }

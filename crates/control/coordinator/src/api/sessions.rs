@@ -54,6 +54,7 @@ pub(super) async fn create_session(
         disk_bytes,
         metadata,
         max_unsaved_age_seconds,
+        network,
     } = request;
     let metadata = metadata.unwrap_or_default();
     let metadata_bytes = SessionSpec::count_metadata_bytes(&metadata);
@@ -76,6 +77,7 @@ pub(super) async fn create_session(
         metadata,
         max_unsaved_age,
         candidates: Vec::new(),
+        network: network.unwrap_or_default(),
     };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         reserve_wait(&node, &id, Priority::Restore)?;

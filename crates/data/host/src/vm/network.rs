@@ -41,8 +41,10 @@ pub(crate) struct PolicyFollower {
 
 impl PolicyFollower {
     pub(crate) fn follow_assignment(&mut self, host: &Host, slot: &Arc<VmSlot>) {
-        let generation = slot.machine.lock().assignment().map(|assignment| assignment.network.generation);
-        let is_new = |generation: &Generation| *generation != self.generation && slot.vm.lock().is_some();
+        let generation =
+            slot.machine.lock().assignment().map(|assignment| assignment.network.generation);
+        let is_new =
+            |generation: &Generation| *generation != self.generation && slot.vm.lock().is_some();
         let Some(generation) = generation.filter(is_new) else { return };
         let (runtime, slot) = (host.runtime.clone(), slot.clone());
         let task = host.runtime.spawn(async move {

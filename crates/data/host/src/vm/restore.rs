@@ -111,7 +111,7 @@ async fn create_vm(
 ) -> Result<Arc<dyn Vm>, RestoreError> {
     slot.driver_progress.track(host.agent_record.clone()).await;
     let (platform, network_policy) =
-        (assignment.platform.clone(), sandplane_lifecycle::NetworkPolicy::CLOSED);
+        (assignment.platform.clone(), assignment.network.get_policy().clone());
     let create = host
         .driver
         .create_vm(&slot.key, VmSpec { size: assignment.size, platform, network_policy });

@@ -17,6 +17,7 @@ use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
+use crate::vm::network::{PolicyFollower, apply_network_policy};
 use crate::vm::paging::start_paging;
 use crate::vm::read_back::ReadBackRunner;
 use crate::vm::records::{
@@ -62,12 +63,14 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         hint_task: None,
     };
     let mut storage_task = None;
+    let mut policy_follower = PolicyFollower::default();
     while !task.slot.machine.lock().is_destroyed() {
         storage_task = storage_task.or_else(|| {
             let (host, slot, vm) =
                 (task.host.clone(), task.slot.clone(), task.slot.vm.lock().clone()?);
             Some(task.host.runtime.spawn(serve_storage_needs(host, slot, vm)))
         });
+        policy_follower.follow_assignment(&task.host, &task.slot);
         let actions = task.host.with_machine(&task.slot, VmMachine::next_actions);
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
@@ -115,7 +118,11 @@ impl VmTask {
                 None
             }
             Action::Run(period) => {
-                let result = self.run_driver_operation("run", get_vm(&slot).run(period)).await;
+                let run = async {
+                    apply_network_policy(&slot).await?;
+                    get_vm(&slot).run(period).await
+                };
+                let result = self.run_driver_operation("run", run).await;
                 result.map(|()| Observation::Running(period))
             }
             Action::Freeze => self

@@ -181,6 +181,7 @@ impl Preloader {
         self.apply(SessionCommand::Create(
             NewSession {
                 max_unsaved_age: None,
+                network: Default::default(),
                 id: id.clone(),
                 template: session.template.as_ref().map(|template| template.name.clone()),
                 memory_bytes: Some(size.memory_bytes),

@@ -10,6 +10,7 @@ mod commands;
 mod hosts;
 mod integrity;
 mod leases;
+mod network;
 mod objects;
 mod paging;
 mod preloaded;
@@ -105,6 +106,7 @@ pub(crate) struct MonitorState {
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
     releases: releases::Releases,
     served_bindings: bindings::ServedBindings,
+    confirmed_policies: network::ConfirmedPolicies,
     completed_resumes: resumes::CompletedResumes,
     preloaded: preloaded::PreloadedSnapshots,
     pub(crate) undisturbed: undisturbed::Undisturbed,
@@ -141,7 +143,7 @@ impl Monitor {
             latencies: config.vm_latencies.clone(),
             guest_time_per_mib: config.guest_time_per_mib,
             counts_dirty_pages: config.counts_dirty_pages,
-            guest_send_interval: None,
+            guest_send_interval: config.guest_send_interval,
         };
         Arc::new_cyclic(|weak: &Weak<Self>| {
             let listener = weak.clone();

@@ -18,14 +18,24 @@ impl Monitor {
         self.state.lock().confirmed_policies.insert(id.clone(), generation);
     }
 
-    pub(super) fn check_sent_datagrams(&self, vm: &SimVm, addresses: &[Ipv4Addr]) -> Result<(), Finding> {
+    pub(super) fn check_sent_datagrams(
+        &self,
+        vm: &SimVm,
+        addresses: &[Ipv4Addr],
+    ) -> Result<(), Finding> {
         let MonitorState { committed, sessions, confirmed_policies, .. } = &*self.state.lock();
         let (session_id, id) = (&vm.key().session, vm.key().vm);
-        require!(vm.can_run(), P3, "sent_without_lease", "VM {id} sent to {addresses:?} although it is frozen or its lease has expired");
+        require!(
+            vm.can_run(),
+            P3,
+            "sent_without_lease",
+            "VM {id} sent to {addresses:?} although it is frozen or its lease has expired"
+        );
         let is_public = addresses.iter().all(|address| PUBLIC_SERVERS.contains(address));
         require!(is_public, P3, "sent_to_internal_address", "VM {id} sent to {addresses:?}");
         // After a restore, hosts still follow the lost cluster's leases and assignments.
-        let record = committed.get_record(session_id).filter(|_| committed.recovery_phase().is_none());
+        let record =
+            committed.get_record(session_id).filter(|_| committed.recovery_phase().is_none());
         if let Some(network) = record.as_ref().map(|record| record.network())
             && confirmed_policies.get(session_id) == Some(&network.generation)
         {

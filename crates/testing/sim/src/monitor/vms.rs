@@ -18,6 +18,11 @@ use crate::{Node, Trigger};
 impl Monitor {
     pub(super) fn observe_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
         let id = &vm.key().session;
+        if let VmEvent::SentDatagrams { addresses } = event
+            && !is_foreign(vm.key())
+        {
+            return self.report_result(Some(id), self.check_sent_datagrams(vm, addresses));
+        }
         self.record_vm_event(host, vm, event);
         if is_foreign(vm.key()) {
             return self.report_result(None, check_foreign_vm_event(host, event));

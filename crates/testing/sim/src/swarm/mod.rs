@@ -9,6 +9,7 @@ mod coverage;
 mod damage_allowance;
 mod drains;
 mod faults;
+mod network;
 mod restore;
 mod settings;
 mod settling;
@@ -92,7 +93,10 @@ impl Plan {
         self.prepare_cluster(cluster).await;
         let _archive_check = cluster.operator_runtime().spawn(cluster.clone().watch_archive());
 
-        let clients = join_all(self.spawn_clients(cluster, load));
+        let clients = join(
+            join_all(self.spawn_clients(cluster, load)),
+            self.update_network_policies(cluster),
+        );
         let settle = async {
             inject_faults(cluster, &self.faults, self.duration).await;
             self.settle_without_dead_nodes(cluster).await

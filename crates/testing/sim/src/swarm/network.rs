@@ -23,10 +23,14 @@ impl Plan {
                 runtime.sleep(UPDATE_INTERVAL).await;
                 let session = cluster.read_committed_state(|state| {
                     let sessions = state.list_sessions(None, None, None);
-                    sessions.filter(|session| session.state() != SessionState::Dead).choose(&mut rng)
+                    sessions
+                        .filter(|session| session.state() != SessionState::Dead)
+                        .choose(&mut rng)
                 });
                 let Some(session) = session else { continue };
-                let denied = PUBLIC_SERVERS.choose(&mut rng).map(|&address| Destination::Address(address.into()));
+                let denied = PUBLIC_SERVERS
+                    .choose(&mut rng)
+                    .map(|&address| Destination::Address(address.into()));
                 let deny_out = Vec::from_iter(denied).try_into().expect("the list has one entry");
                 let policy = NetworkPolicy { deny_out, ..NetworkPolicy::default() };
                 if let Ok(reply) = client.set_network_policy(session.id(), &policy).await {

@@ -58,6 +58,7 @@ impl Plan {
         let max_vms =
             load.session_count.div_ceil(host_count - dead_host_count) + rng.draw_one(&[1, 2, 16]);
         cluster.capacity.max_vms = max_vms as u32;
+        cluster.guest_send_interval = seed.is_multiple_of(3).then_some(Duration::from_millis(200));
         let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
         Self {
             seed,

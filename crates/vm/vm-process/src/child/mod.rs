@@ -29,7 +29,9 @@ pub use self::storage::{LOST_PAGES_EXIT_CODE, MemoryBacking};
 use crate::directory::VmDirectory;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::shared_page::SharedPage;
-use crate::wire::{AGENT_REVISION, CommandMessage, Frame, PLATFORM_VARIABLE, receive_frame, send_frame};
+use crate::wire::{
+    AGENT_REVISION, CommandMessage, Frame, PLATFORM_VARIABLE, receive_frame, send_frame,
+};
 
 const BIND_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -158,7 +160,8 @@ fn start_server(
         FileStorage::create(&directory, geometry, memory_backing, change_counter.clone())?;
     let vm = Arc::new(ProcessVm::new(storage, geometry));
     let platform = std::env::var(PLATFORM_VARIABLE).ok().and_then(|text| text.parse().ok());
-    let backend = start_backend(BackendContext { vm: vm.clone(), directory: directory.path, platform })?;
+    let backend =
+        start_backend(BackendContext { vm: vm.clone(), directory: directory.path, platform })?;
     let server = Arc::new(VmServer { vm, backend, change_counter });
     tokio::spawn(accept_connections(control_listener, server.clone(), control::serve_connection));
     tokio::spawn(accept_connections(guest_listener, server.clone(), serve_guest_connection));

@@ -54,6 +54,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         first_epoch: Default::default(),
         metadata: Default::default(),
         idle_timeout: None,
+        network: Default::default(),
         idle_timeout_version: Default::default(),
         is_drain: false,
         deferred_drain_epoch: None,

@@ -53,6 +53,8 @@ impl Command {
                 | HostCommand::ConfirmLost(..),
             ) => (true, false),
             Self::Session(SessionCommand::UpdateMaxUnsavedAge { .. }) => (true, false),
+            // A VM may follow a policy that a recovery then loses, unless a client was told so.
+            Self::Session(SessionCommand::UpdateNetworkPolicy { .. }) => (true, false),
             // The reply to a create waits for its VM. The others begin or continue the archive.
             Self::Session(SessionCommand::Create(..))
             | Self::Initialize(_)

@@ -32,8 +32,8 @@ use super::{
     Session, SessionSpec, Template,
 };
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, SessionId, SnapshotOrigin, SnapshotRef,
-    VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, NetworkPolicy, SessionId, SessionNetwork,
+    SnapshotOrigin, SnapshotRef, VmSize,
 };
 
 /// More than the lost cluster can have added to any counter after the backup.
@@ -329,6 +329,10 @@ impl Transaction<'_> {
             (extension.recovery.read_capture, extension.recovery.has_all_saves) = (None, false);
             extension.recovery.deferred_retirements.clear();
         }
+        if self.state.has_version5_rules() {
+            // A VM can have a policy that the state has lost.
+            session.extension_mut().network.generation = Generation(floor);
+        }
     }
 
     /// Returns the record of a session of the lost cluster, which may have been created after the
@@ -345,6 +349,11 @@ impl Transaction<'_> {
         session.first_epoch = Epoch::default();
         if self.state.rules_version >= RulesVersion::Version4 {
             session.reset_spec(size);
+        }
+        if self.state.has_version5_rules() {
+            // Neither a VM nor a snapshot records the policy.
+            session.extension_mut().network =
+                SessionNetwork::new(NetworkPolicy::CLOSED, Generation::default());
         }
         self.mark_unverified(&mut session);
         session

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, RecoveryPhase,
-    Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+    Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, NetworkPolicy,
+    RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
 };
 
 /// A command on sessions and their records.
@@ -93,6 +93,19 @@ pub enum SessionCommand {
         #[tag(3)]
         age: Option<Duration>,
     },
+    /// Replaces what a session's guest may reach.
+    #[tag(20)]
+    UpdateNetworkPolicy {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its policy.
+        #[tag(2)]
+        generation: Generation,
+        /// The new policy.
+        #[tag(3)]
+        policy: NetworkPolicy,
+    },
 }
 
 impl SessionCommand {
@@ -111,6 +124,9 @@ impl SessionCommand {
             }
             Self::UpdateMaxUnsavedAge { session, generation, age } => {
                 transaction.update_max_unsaved_age(&session, generation, age)
+            }
+            Self::UpdateNetworkPolicy { session, generation, policy } => {
+                transaction.set_network_policy(&session, generation, policy)
             }
             Self::Delete(id, epoch) => transaction.delete(&id, epoch),
             Self::ApproveCollection { session, epoch, saved } => {
@@ -196,6 +212,9 @@ pub struct NewSession {
     /// The hosts for a new VM, as ranked by the proposer.
     #[tag(10)]
     pub candidates: Vec<Candidate>,
+    /// What its guest may reach.
+    #[tag(20)]
+    pub network: NetworkPolicy,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

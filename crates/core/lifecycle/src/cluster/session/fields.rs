@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_encoding::Numbered;
 
 use super::drain::DeferredDrain;
+use super::network::SessionNetwork;
 use crate::cluster::{archive, integrity, placement, recovery};
 use crate::{CallId, ExitReason, Generation, Incarnation, Session};
 
@@ -42,6 +43,8 @@ pub(crate) struct SessionExtension {
     pub(crate) max_unsaved_age: Option<Duration>,
     #[tag(13)]
     pub(crate) max_unsaved_age_generation: Generation,
+    #[tag(20)]
+    pub(crate) network: SessionNetwork,
 }
 
 /// What hosts reported about the latest activated VM.

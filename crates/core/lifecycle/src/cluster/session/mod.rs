@@ -16,6 +16,7 @@ pub(crate) mod command;
 pub(crate) mod drain;
 pub(crate) mod fields;
 pub(crate) mod history;
+pub(crate) mod network;
 pub(crate) mod records;
 pub(crate) mod reports;
 pub(crate) mod resume;
@@ -453,6 +454,7 @@ impl Session {
                     || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
                 is_verification_required: is_starting && self.is_verified_rollback(),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
+                network: self.network().clone(),
                 idle_timeout: self.idle_timeout,
                 max_unsaved_age: self.max_unsaved_age(),
                 idle_timeout_version: self.extension().idle_timeout_version,

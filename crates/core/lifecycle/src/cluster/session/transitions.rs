@@ -26,11 +26,12 @@ impl Transaction<'_> {
             return deleted.check_not_dead();
         }
         let max_unsaved_age = request.max_unsaved_age;
+        let policy = request.network.clone();
         let candidates = std::mem::take(&mut request.candidates);
         let spec = self.state.resolve_spec(request)?;
         let mut session = match record {
             Some(existing) if existing.exists() => {
-                if *existing.spec != spec {
+                if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
                     return Err(Refusal::SessionExists(id));
                 }
                 self.accepted.is_new = false;
@@ -53,6 +54,7 @@ impl Transaction<'_> {
             session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
         }
         session.set_max_unsaved_age(max_unsaved_age)?;
+        session.set_initial_policy(policy);
         self.start_vm(&mut session, None, &candidates, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
