@@ -21,7 +21,7 @@ pub const GUEST_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 2);
 /// The MAC address of every guest.
 pub const GUEST_MAC_ADDRESS: [u8; 6] = [2, 0, 192, 0, 0, 2];
 const GATEWAY_MAC_ADDRESS: EthernetAddress = EthernetAddress([2, 0, 192, 0, 0, 1]);
-/// The largest IP packet. `journal/guest-network.md` compares sizes.
+/// The largest IP packet. Four fit into the buffer of a connection.
 pub const MTU: usize = 32_000;
 pub(crate) const MAX_FRAME_BYTES: usize = ETHERNET_HEADER_LEN + MTU;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = MTU - smoltcp::wire::IPV4_HEADER_LEN - UDP_HEADER_LEN;
