@@ -52,7 +52,9 @@ def create_repositories() -> None:
     write_files("package", {"DEBIAN/control": DEBIAN_CONTROL, "usr/share/greeting": "hello"})
     run_script("mkdir apt; dpkg-deb --build package apt/greeting.deb")
     package = Path("apt/greeting.deb").read_bytes()
-    fields = f"Filename: greeting.deb\nSize: {len(package)}\nSHA256: {sha256(package).hexdigest()}\n"
+    fields = (
+        f"Filename: greeting.deb\nSize: {len(package)}\nSHA256: {sha256(package).hexdigest()}\n"
+    )
     write_files("apt", {"Packages": DEBIAN_CONTROL + fields})
 
 

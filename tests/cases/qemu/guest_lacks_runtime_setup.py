@@ -31,7 +31,10 @@ PROBES = {
 
 def check_setup() -> None:
     cluster = QemuCluster(1)
-    members = [create_member(name, type=tarfile.SYMTYPE, linkname="../run/missing/file") for name in ("etc/resolv.conf", "etc/hosts")]
+    members = [
+        create_member(name, type=tarfile.SYMTYPE, linkname="../run/missing/file")
+        for name in ("etc/resolv.conf", "etc/hosts")
+    ]
     members.append(create_member("run/server", type=tarfile.DIRTYPE, mode=0o2775, uid=1000))
     rootfs = write_rootfs(cluster.directory / "rootfs.tar", members, ["tmp", "proc", "sys", "etc/mtab"])
     flags = [] if "--control" in sys.argv else ["--env", "TOOL=a=b, c", "--env", "PATH=/opt/tool/bin:/usr/bin"]

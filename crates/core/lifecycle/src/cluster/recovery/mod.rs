@@ -330,8 +330,8 @@ impl Transaction<'_> {
             extension.recovery.deferred_retirements.clear();
         }
         if self.state.has_version5_rules() {
-            // A VM can have a policy that the state has lost.
-            session.extension_mut().network.generation = Generation(floor);
+            // A VM can have a policy that the state has lost. Generation 0 would deny that.
+            session.extension_mut().network.generation = Generation(floor.max(1));
         }
     }
 
