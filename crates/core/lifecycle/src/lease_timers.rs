@@ -102,6 +102,7 @@ impl Timer {
 
 /// The leader's answer to a heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a return value, which is never stored")]
 pub enum GrantDecision {
     /// The lease is extended.
     Granted,

@@ -70,6 +70,11 @@ impl<P: Platform> Guest<P> {
         self.vm.run.can_run(self.platform.now())
     }
 
+    /// Returns the number of the run in progress, and its lease's deadline.
+    pub fn get_run(&self) -> Option<(u64, Instant)> {
+        self.vm.run.get_run(self.platform.now())
+    }
+
     /// Returns the number of write requests applied.
     pub fn get_write_sequence(&self) -> u64 {
         self.state.lock().device_state.write_sequence

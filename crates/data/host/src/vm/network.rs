@@ -50,7 +50,7 @@ impl PolicyFollower {
         let task = host.runtime.spawn(async move {
             let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
             while let Err(VmError::Failed(error)) = apply_network_policy(&slot).await {
-                tracing::warn!(vm = %slot.key, error, "cannot apply the network policy; retrying");
+                tracing::warn!(vm = %slot.key, %error, "cannot apply the network policy; retrying");
                 backoff.wait(&runtime).await;
             }
         });

@@ -83,10 +83,8 @@ async fn apply_command(
         }
         Command::ProbeNetwork => {}
         Command::SetNetworkPolicy(policy) => {
-            drop(lock_control()?);
-            if let Some(monitor) = &server.monitor {
-                monitor.set_network_policy(policy).await;
-            }
+            start_control()?;
+            backend.set_network_policy(policy).await;
         }
         Command::HasRun => {
             return Ok(Frame::new(Reply::HasRun(start_control()?.has_run()), Bytes::new()));

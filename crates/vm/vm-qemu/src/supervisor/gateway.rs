@@ -15,7 +15,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use sandplane_lifecycle::{Instant, NetworkPolicy};
 use sandplane_network::{GatewayCommand, GatewaySettings, run_gateway_process};
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm_process::ProcessGuest;
+use sandplane_vm_process::ProcessVm;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -48,7 +48,7 @@ struct State {
 
 pub(super) struct GatewaySupervisor {
     settings: GatewaySettings,
-    guest: Arc<ProcessGuest>,
+    vm: Arc<ProcessVm>,
     /// The ports of the latest QEMU that has run.
     ports: watch::Sender<Option<Arc<Ports>>>,
     state: Mutex<State>,
@@ -56,9 +56,9 @@ pub(super) struct GatewaySupervisor {
 
 impl GatewaySupervisor {
     /// The guest reaches nothing until [`Self::set_policy`].
-    pub(super) fn start(settings: GatewaySettings, guest: Arc<ProcessGuest>) -> Arc<Self> {
+    pub(super) fn start(settings: GatewaySettings, vm: Arc<ProcessVm>) -> Arc<Self> {
         let state = Mutex::new(State { policy: NetworkPolicy::CLOSED, process: None });
-        let supervisor = Arc::new(Self { settings, guest, ports: watch::Sender::default(), state });
+        let supervisor = Arc::new(Self { settings, vm, ports: watch::Sender::default(), state });
         tokio::spawn(supervisor.clone().follow_ports());
         supervisor
     }
@@ -84,7 +84,7 @@ impl GatewaySupervisor {
         let Some(process) = &mut state.process else { return };
         let is_attached =
             self.ports.borrow().iter().all(|ports| Arc::ptr_eq(ports, &process.ports));
-        match self.guest.get_run() {
+        match self.vm.run.get_run(read_boot_clock()) {
             Some((number, deadline)) if number == process.run_number && is_attached => {
                 if process.renew_lease(deadline).await.is_err() {
                     state.kill_failed_process().await;
@@ -121,7 +121,7 @@ impl GatewaySupervisor {
     /// After a failure the guest's frame stays queued, and causes another attempt.
     async fn start_process(&self, ports: Arc<Ports>) {
         let state = &mut *self.state.lock().await;
-        let Some((run_number, deadline)) = self.guest.get_run() else { return };
+        let Some((run_number, deadline)) = self.vm.run.get_run(read_boot_clock()) else { return };
         let Ok(process) = GatewayProcess::spawn(ports, run_number) else { return };
         let process = state.process.insert(process);
         let initialize = async {
