@@ -233,14 +233,15 @@ impl VmMachine {
             idle_delay.filter(|_| is_quiet).map(|delay| self.last_activity + delay),
             state.unsaved_since.and(interval).map(|interval| state.clean_at + interval),
         ];
-        let due_time = due_times.into_iter().flatten().min().map(|it| it.max(state.next_attempt));
+        let due_time =
+            due_times.into_iter().flatten().min().map(|time| time.max(state.next_attempt));
         let is_due = is_required || due_time.is_some_and(|due_time| due_time <= host.now);
         let DirtySizes { unsaved_bytes, total_bytes } = match measurement {
             Some(sizes) if is_due => sizes,
             None if is_due || next_measurement <= host.now => {
                 return self.start_measurement(&assignment, host);
             }
-            _ => return Action::Wait(Some(due_time.map_or(next_poll, |it| it.min(next_poll)))),
+            _ => return Action::Wait(Some(due_time.map_or(next_poll, |time| time.min(next_poll)))),
         };
 
         // The budget neither defers nor counts these.

@@ -68,7 +68,7 @@ impl VmMachine {
     pub fn is_background_load_paused(&self) -> bool {
         self.get_eviction_epoch().is_some()
             || self.intent() == Some(Intent::Retire)
-            || self.upload.as_ref().is_some_and(|it| it.basis == SnapshotBasis::Partial)
+            || self.upload.as_ref().is_some_and(|upload| upload.basis == SnapshotBasis::Partial)
     }
 
     /// The read-back of a former parent continues: its successor inherits the packs that it is reading.
@@ -91,7 +91,10 @@ impl VmMachine {
         let (assignment, ended) = (self.assignment()?, &self.ended_read_backs);
         // A rewrite inherits no page that the VM holds.
         let is_rewrite = self.is_rewrite_required(assignment)
-            || self.upload.as_ref().is_some_and(|it| it.basis != SnapshotBasis::Incremental);
+            || self
+                .upload
+                .as_ref()
+                .is_some_and(|upload| upload.basis != SnapshotBasis::Incremental);
         let inherits_nothing = assignment.template.is_none()
             && self.upload.as_ref().is_some_and(|upload| upload.parent.is_none());
         let is_needed = self.get_eviction_epoch().is_some()
@@ -114,7 +117,7 @@ impl VmMachine {
                 interrupted_upload,
             });
         }
-        let snapshot = stored.filter(|it| ended.final_snapshot.as_ref() != Some(it))?;
+        let snapshot = stored.filter(|stored| ended.final_snapshot.as_ref() != Some(stored))?;
         Some(ReadBackPlan { snapshot, is_final: true, interrupted_upload })
     }
 
@@ -125,7 +128,7 @@ impl VmMachine {
     }
 
     fn get_final_snapshot(&self) -> Option<SnapshotRef> {
-        let upload = self.upload.as_ref().filter(|it| it.is_latest_state)?;
+        let upload = self.upload.as_ref().filter(|upload| upload.is_latest_state)?;
         let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
         Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
     }

@@ -208,7 +208,8 @@ impl VmMachine {
         if assignment.is_rewrite_required && self.damage == Damage::Unreported {
             self.damage = Damage::Reported;
         }
-        let Some(upload) = self.upload.take_if(|it| Some(it.id) == assignment.saved_id()) else {
+        let Some(upload) = self.upload.take_if(|upload| Some(upload.id) == assignment.saved_id())
+        else {
             return;
         };
         (self.may_have_unrecorded_packs, self.is_parent_untracked) = (false, false);

@@ -11,7 +11,8 @@ use crate::host::{Host, VmSlot};
 type RewriteSources = Option<[Option<SnapshotRef>; 2]>;
 
 fn select_rewrite_sources(machine: &VmMachine) -> RewriteSources {
-    let assignment = machine.assignment().filter(|it| machine.is_rewrite_required(it))?;
+    let assignment =
+        machine.assignment().filter(|assignment| machine.is_rewrite_required(assignment))?;
     Some([assignment.saved.clone(), assignment.template.clone()])
 }
 
@@ -40,6 +41,7 @@ pub(crate) fn pin_rewrite_sources(
 pub(crate) fn pin_until_adopted(host: &Arc<Host>, slot: &Arc<VmSlot>) {
     let (pins, slot) = (pin_rewrite_sources(host, slot), slot.clone());
     host.runtime.spawn_detached(async move {
-        select(pin!(pins), pin!(slot.wait_for_machine(|it| !it.is_awaiting_find()))).await;
+        select(pin!(pins), pin!(slot.wait_for_machine(|machine| !machine.is_awaiting_find())))
+            .await;
     });
 }

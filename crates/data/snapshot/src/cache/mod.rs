@@ -8,25 +8,25 @@ mod erasure;
 mod index;
 mod names;
 mod pins;
+mod removal;
 mod space;
+mod writes;
 
-use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_runtime::{Disk, File, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
 pub use self::names::format_cache_file_name;
-use self::names::{FILE_EXTENSION, PACK_FILE_EXTENSION, format_owner_prefix, parse_file_owner};
+use self::names::{FILE_EXTENSION, parse_file_owner};
 pub use self::pins::CachePin;
 pub use self::space::SpaceClaim;
 use crate::io::{IoClass, PrioritySemaphore};
@@ -150,9 +150,10 @@ impl ObjectCache {
             let mut index = self.index.lock();
             index.contains_file(&name, range.end).then(|| index.record_use(&name, 0))?;
         }
-        let _slot = match class.is_urgent() {
-            true => None,
-            false => Some(self.bulk_disk_slots.acquire(class, 1).await),
+        let _slot = if class.is_urgent() {
+            None
+        } else {
+            Some(self.bulk_disk_slots.acquire(class, 1).await)
         };
         let length = (range.end - range.start) as usize;
         let data = self.disk.read_file_at(&name, range.start, length).await;
@@ -160,123 +161,11 @@ impl ObjectCache {
         self.remove_file(&name).await.and(data).ok()
     }
 
-    /// Writes `data` at `offset` of the object `key`, in the background.
-    pub(crate) fn write_range(self: &Arc<Self>, key: &str, offset: u64, data: Bytes) {
-        if let Ok(permit) = self.pending_writes.clone().try_acquire_many_owned(data.len() as u32) {
-            drop(self.start_write(key, offset, data, permit));
-        }
-    }
-
-    /// Like `write_range`, but waits for the write instead of dropping it when the disk is slow.
-    /// Returns whether the range is cached.
-    pub async fn store_range(self: &Arc<Self>, key: &str, offset: u64, data: Bytes) -> bool {
-        let permit_count = data.len().min(MAX_PENDING_WRITE_BYTES) as u32;
-        let permit = self.pending_writes.clone().acquire_many_owned(permit_count).await;
-        let permit = permit.expect("the semaphore is never closed");
-        self.start_write(key, offset, data, permit).await == Ok(true)
-    }
-
     /// Returns a future that completes when the object `key` leaves the cache, or `None` if it is
     /// not cached. While the future exists, the object is evicted after all unwatched ones.
     pub fn watch_eviction(&self, key: &str) -> Option<EvictionSignal> {
         let name = format_cache_file_name(key);
         self.index.lock().watch_eviction(&name)
-    }
-
-    /// Starts a task that writes a range, and then sends whether the range is cached.
-    fn start_write(
-        self: &Arc<Self>,
-        key: &str,
-        offset: u64,
-        data: Bytes,
-        permit: OwnedSemaphorePermit,
-    ) -> oneshot::Receiver<bool> {
-        let (sender, receiver) = oneshot::channel();
-        let length = data.len() as u64;
-        if offset + length > self.capacity_bytes {
-            return receiver;
-        }
-        let (cache, name) = (self.clone(), format_cache_file_name(key));
-        let evicted_names = {
-            let mut index = self.index.lock();
-            index.record_use(&name, offset + length);
-            index.evict_entries(self.capacity_bytes)
-        };
-        self.runtime.spawn_detached(async move {
-            cache.remove_files(evicted_names).await;
-            cache.reserve_space(length).await;
-            let result = cache.write_file(&name, offset, data).await;
-            cache.started_write_bytes.fetch_sub(length, Ordering::Relaxed);
-            if let Err(error) = &result {
-                cache.handle_write_error(name, error).await;
-            }
-            drop(permit);
-            sender.send(result.unwrap_or(false)).ok();
-        });
-        receiver
-    }
-
-    /// Returns `false` if the range has left the index, before or during the write.
-    async fn write_file(&self, name: &str, offset: u64, data: Bytes) -> io::Result<bool> {
-        let end = offset + data.len() as u64;
-        let is_indexed = || self.index.lock().contains_file(name, end);
-        let _slot = self.bulk_disk_slots.acquire(IoClass::Session, 1).await;
-        // A pinned file is not evicted to make room for its own write.
-        let is_pinned = self.index.lock().is_pinned(name);
-        if is_pinned && self.get_used_bytes() > self.get_capacity_bytes() {
-            return Ok(false);
-        }
-        if is_indexed() {
-            self.open_file(name).await?.write_at(offset, data).await?;
-        }
-        Ok(is_indexed())
-    }
-
-    /// Removes the incomplete file `name` unless it is pinned. A lack of space that the last
-    /// measurement did not show, such as a quota, also evicts half of the cache.
-    async fn handle_write_error(&self, name: String, error: &io::Error) {
-        tracing::debug!(name, %error, "cannot write a cache file");
-        let mut names = Vec::new();
-        {
-            let mut index = self.index.lock();
-            if !index.is_pinned(&name) {
-                index.remove_entry(&name);
-            }
-            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-                let limit_bytes = index.get_total_bytes() / 2;
-                names = index.evict_entries(limit_bytes);
-            }
-        }
-        names.push(name);
-        self.remove_files(names).await;
-    }
-
-    /// Removes every object of the session or template to which the object `key` belongs, in the
-    /// background.
-    pub(crate) fn remove_owner(self: &Arc<Self>, key: &str) {
-        self.start_removal(key, |_| true);
-    }
-
-    /// Removes the packs of the owner of `manifest_key` that are not in `pack_keys`, in the
-    /// background. Manifests stay, because a restarted agent reads that of a VM's base.
-    pub fn retain_packs(
-        self: &Arc<Self>,
-        manifest_key: &str,
-        pack_keys: impl Iterator<Item = String>,
-    ) {
-        let kept_names: BTreeSet<_> = pack_keys.map(|key| format_cache_file_name(&key)).collect();
-        self.start_removal(manifest_key, |name| {
-            name.ends_with(PACK_FILE_EXTENSION) && !kept_names.contains(name)
-        });
-    }
-
-    fn start_removal(self: &Arc<Self>, owner_key: &str, is_removed: impl Fn(&str) -> bool) {
-        let is_removed = |name: &str, is_pinned: bool| !is_pinned && is_removed(name);
-        let names = self.index.lock().remove_entries(&format_owner_prefix(owner_key), is_removed);
-        if !names.is_empty() {
-            let cache = self.clone();
-            self.runtime.spawn_detached(async move { cache.remove_files(names).await });
-        }
     }
 
     async fn list_files(&self) -> io::Result<Vec<String>> {
@@ -290,27 +179,5 @@ impl ObjectCache {
         let file = self.disk.open(name).await?;
         self.remove_file(name).await?;
         Ok(file)
-    }
-
-    async fn remove_files(&self, names: Vec<String>) {
-        for name in names {
-            if let Err(error) = self.remove_file(&name).await {
-                tracing::debug!(name, %error, "cannot remove a cache file");
-            }
-        }
-    }
-
-    /// Removes the file `name` unless it is in the index.
-    async fn remove_file(&self, name: &str) -> io::Result<()> {
-        if self.index.lock().contains_file(name, 0) {
-            return Ok(());
-        }
-        match self.disk.remove(name).await {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                self.has_orphaned_files.store(true, Ordering::Relaxed);
-                Err(error)
-            }
-            _ => Ok(()),
-        }
     }
 }

@@ -164,17 +164,19 @@ impl CongestionWindow {
 
     fn finish_round(&mut self, round: &Round, now: Instant) {
         let samples = || round.samples.iter();
-        let byte_time =
-            compute_median(samples().map(|it| it.get_body_seconds() / it.length as f64));
+        let byte_time = compute_median(
+            samples().map(|sample| sample.get_body_seconds() / sample.length as f64),
+        );
         // A busy agent sees first bytes late, so the bodies of one round can appear faster than the
         // connection is. Against such a baseline every later round would be congested.
         self.baseline = self.baseline.min(byte_time.max(self.last_byte_time));
         self.last_byte_time = byte_time;
         // The latency only weights the body time, so that jitter in bodies that are short beside it
         // is ignored. It is the same in both terms, and a slow first byte is thus no signal.
-        let latency =
-            compute_median(samples().map(|it| (it.first_byte_at - it.started_at).as_secs_f64()));
-        let length = compute_median(samples().map(|it| it.length as f64));
+        let latency = compute_median(
+            samples().map(|sample| (sample.first_byte_at - sample.started_at).as_secs_f64()),
+        );
+        let length = compute_median(samples().map(|sample| sample.length as f64));
         self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
         if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
             self.decrease_size(byte_time, now);

@@ -54,11 +54,13 @@ impl DownloadTable {
 
     /// Returns `range` of the object `key` if one download holds all of it.
     pub(crate) fn find_range(&self, key: &str, range: &Range<u64>) -> Option<Bytes> {
-        self.0.lock().downloads.values().filter(|it| it.key == key).find_map(|download| {
-            let start = range.start.checked_sub(download.offset)? as usize;
-            let end = (range.end - download.offset) as usize;
-            (end <= download.data.len()).then(|| download.data.slice(start..end))
-        })
+        self.0.lock().downloads.values().filter(|download| download.key == key).find_map(
+            |download| {
+                let start = range.start.checked_sub(download.offset)? as usize;
+                let end = (range.end - download.offset) as usize;
+                (end <= download.data.len()).then(|| download.data.slice(start..end))
+            },
+        )
     }
 }
 

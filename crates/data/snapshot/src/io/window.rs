@@ -200,7 +200,7 @@ impl Drop for BulkSlot<'_> {
         let excess = self.units as f64 / state.compute_units(self.queue) - 1.0;
         if let Some(started_at) = self.started_at.filter(|_| excess > 0.0) {
             let pause = Duration::try_from_secs_f64((now - started_at).as_secs_f64() * excess);
-            let pause = pause.map_or(MAX_REQUEST_INTERVAL, |it| it.min(MAX_REQUEST_INTERVAL));
+            let pause = pause.map_or(MAX_REQUEST_INTERVAL, |pause| pause.min(MAX_REQUEST_INTERVAL));
             let next_start = &mut state.next_starts[self.queue as usize];
             *next_start = (now + pause).max(*next_start);
         }
