@@ -30,8 +30,6 @@ pub(crate) struct Changes {
     pub(crate) movable_restores: WorkSet<(SessionId, VmId)>,
     /// Sessions without a record whose VMs hosts have reported.
     pub(crate) unknown_sessions: WorkSet<SessionId>,
-    /// Sessions whose record hint in the store may be outdated.
-    pub(crate) unstored_hints: WorkSet<SessionId>,
     pub(crate) history: Mutex<History>,
     /// Until it is set, entries are applied long after their commits, so their times are unknown.
     has_caught_up: AtomicBool,
@@ -52,7 +50,6 @@ impl Changes {
             delegated_sessions: WorkSet::new(),
             movable_restores: WorkSet::new(),
             unknown_sessions: WorkSet::new(),
-            unstored_hints: WorkSet::new(),
             history: Mutex::default(),
             has_caught_up: AtomicBool::new(false),
             resume_timers: Mutex::default(),
@@ -93,7 +90,6 @@ impl Changes {
         effect.outdated_hosts.into_iter().for_each(|host| self.outdated_hosts.insert(host));
         effect.movable_restores.into_iter().for_each(|it| self.movable_restores.insert(it));
         effect.unknown_sessions.into_iter().for_each(|id| self.unknown_sessions.insert(id));
-        effect.outdated_hints.into_iter().for_each(|id| self.unstored_hints.insert(id));
         for session in effect.collectable_sessions {
             let hash = crc32fast::hash(session.as_str().as_bytes()) as usize;
             let owner = self.replica_ids[hash % self.replica_ids.len()];

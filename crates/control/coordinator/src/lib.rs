@@ -36,7 +36,7 @@ use sandplane_runtime::{Disk, ObjectStore, Runtime, Task};
 
 pub use crate::api::access::{ApiTokens, SharedToken};
 pub use crate::controllers::recovery::{RecoveryOptions, create_empty_backup, decode_backup};
-use crate::controllers::recovery::{joint_restart, record_hints, store_binding};
+use crate::controllers::recovery::{joint_restart, store_binding};
 use crate::controllers::{collection, placement, recovery, verification};
 use crate::node::Node;
 pub use crate::node::ReturnedBinding;
@@ -226,7 +226,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         verifier.recheck_dead_sessions(),
         verifier.recheck_template_sessions(),
         collection::run_collector(&node, &engine),
-        record_hints::retry_record_hints(&node),
         controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
     );

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
-    SessionLineage, SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, SessionId, SessionLineage,
+    SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -118,13 +118,6 @@ pub struct Assignment {
     /// The recorded number of guest reboots in this VM.
     #[tag(22)]
     pub vm_reboot_count: u64,
-    /// Set if the latest rollback continued on this VM. A VM that it discarded can have a higher id, so
-    /// the store must have this hint before any later manifest. Also set if `is_rollback_unconfirmed`.
-    #[tag(23)]
-    pub rollback_hint: Option<Box<RecordHint>>,
-    /// Whether the VM may run only once the store has `rollback_hint`.
-    #[tag(24)]
-    pub is_rollback_unconfirmed: bool,
     /// The host neither runs nor destroys the VM until the log is archived up to this index (R29).
     #[tag(25)]
     pub required_index: LogIndex,

@@ -44,8 +44,6 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         max_unsaved_age: None,
         absent_in: None,
         vm_reboot_count: 0,
-        rollback_hint: None,
-        is_rollback_unconfirmed: false,
         required_index: Default::default(),
         is_save_unarchived: false,
         suspended_eviction: None,

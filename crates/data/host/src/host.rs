@@ -24,7 +24,6 @@ use crate::coordinator::foreign_vms::ForeignVms;
 use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::log_position::TrustedId;
 use crate::coordinator::report_schedule::ChangedVms;
-use crate::coordinator::start_hint::LatestStarts;
 use crate::health::HealthMonitor;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
@@ -55,7 +54,6 @@ pub(crate) struct Host {
     pub(crate) assignment_signal: Notify,
     /// Signals each completed write of that file.
     pub(crate) position_signal: Notify,
-    pub(crate) latest_starts: LatestStarts,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) health_monitor: HealthMonitor,
     /// Earlier agents had saved every write before this.
@@ -154,7 +152,6 @@ impl Host {
             lease_signal: Notify::new(),
             assignment_signal: Notify::new(),
             position_signal: Notify::new(),
-            latest_starts: LatestStarts::default(),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))
@@ -189,7 +186,6 @@ impl Host {
         }
         state.applied_index = update.index;
         self.assignment_signal.notify_one();
-        self.latest_starts.record_starts(state, &update.assignments);
         let now = self.runtime.now();
         for assignment in update.assignments {
             let (session, vm) = (assignment.session.clone(), assignment.vm);

@@ -30,7 +30,7 @@ use sandplane_snapshot::{EngineConfig, ObjectCache};
 use sandplane_vm::{VmDriver, VmError};
 
 pub use crate::coordinator::link;
-use crate::coordinator::{foreign_vms, handler, log_position, registration, reporter, start_hint};
+use crate::coordinator::{foreign_vms, handler, log_position, registration, reporter};
 use crate::host::Host;
 
 /// Default of [`HostConfig::eviction_grace_period`].
@@ -200,7 +200,6 @@ async fn run_agent(
         .spawn(metrics::unsaved_age::record_clean_times(host.clone(), cache_disk.clone()));
     let _position_task =
         host.runtime.spawn(log_position::write_log_positions(host.clone(), data_disk));
-    let _hint_task = host.runtime.spawn(start_hint::write_start_hints(host.clone()));
     let _access_task = host.runtime.spawn(write_access::watch_write_access(host.clone()));
     let _purge_task = host.runtime.spawn(cache_purge::run_cache_purges(host.clone(), cache));
     host.link.clone().run().await.into()

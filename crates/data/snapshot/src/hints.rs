@@ -1,105 +1,39 @@
-//! Small objects that are overwritten in place, and read only after the log has gone back.
+//! Small objects that are overwritten in place, and read only by a recovery without an archived log.
 //!
 //! A late PUT can bring back an earlier value, so a hint only ever adds to the other evidence. One that
 //! is missing or unreadable changes nothing.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_lifecycle::{HostId, RecordHint, SessionId, SnapshotOrigin, SnapshotRef, VmId};
+use sandplane_lifecycle::{RecordHint, SessionId, SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::StoreError;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::format::{decode_hashed_record, encode_hashed_record};
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
 const MAGIC: &[u8; 4] = b"SPHN";
-/// A host's [`StartHint`].
-const STARTS: &str = "starts";
 /// The key and length of a session's latest manifest, and of its parent.
 const SNAPSHOTS: &str = "snapshots";
-/// A session's [`RecordHint`].
+/// A session's [`RecordHint`], from a replica of a release without an archived log.
 const RECORDS: &str = "records";
-/// The [`RecordHint`] that precedes the first run and the manifests of a rollback's VM. With its own
-/// key, a host's PUT cannot replace a replica's later value.
+/// The same, from the host of a rollback's VM.
 const ROLLBACKS: &str = "rollbacks";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
-const ROLLBACK_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// The VMs that one update of a host's assignments has started or activated.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StartHint {
-    /// The VMs that the host was told to restore.
-    pub started_vms: Vec<(SessionId, VmId)>,
-    /// The restored VMs that it was told to run.
-    pub activated_vms: Vec<(SessionId, VmId)>,
-}
 
 impl SnapshotEngine {
-    /// Replaces the hint about the VMs of `host`.
-    pub async fn write_start_hint(
-        &self,
-        host: &HostId,
-        hint: &StartHint,
-    ) -> Result<(), StallError> {
-        Operation::new(&self.shared).write_hint_to_cluster_store(STARTS, host.as_str(), hint).await
-    }
-
-    /// Returns every host's [`Self::write_start_hint`].
-    pub async fn read_start_hints(&self) -> Result<Vec<StartHint>, StallError> {
-        self.read_hints(STARTS).await
-    }
-
-    /// Replaces the hint about the record of a session.
+    /// Stores `hint` as release e5be025f did. Only the tests of the importer call this.
     pub async fn write_record_hint(&self, hint: &RecordHint) -> Result<(), StallError> {
         let operation = Operation::new(&self.shared);
-        operation.write_hint_to_cluster_store(RECORDS, hint.session.as_str(), hint).await
+        operation.write_hint(RECORDS, hint.session.as_str(), hint).await
     }
 
-    /// Adds `hint` to the stored one, which can be later if the log has gone back.
-    pub async fn merge_record_hint(&self, mut hint: RecordHint) -> Result<(), StallError> {
-        let key = self.shared.keys.format_hint_key(RECORDS, hint.session.as_str());
-        let stored = Operation::new(&self.shared).read_hint::<RecordHint>(&key).await?;
-        stored.iter().for_each(|stored| hint.merge_hint(stored));
-        if stored.as_ref() == Some(&hint) { Ok(()) } else { self.write_record_hint(&hint).await }
-    }
-
-    /// Returns once the cluster's store has the rollback of `hint`. It has no timeout. A replica's
-    /// [`Self::write_record_hint`] counts too, because this host may be unable to write.
-    pub async fn store_rollback_hint(&self, hint: &RecordHint) {
-        let key = self.shared.keys.format_hint_key(RECORDS, hint.session.as_str());
-        let write = async {
-            loop {
-                let operation = Operation::new(&self.shared);
-                let attempt = async {
-                    operation.wait_for_marker(&key).await?;
-                    operation.merge_rollback_hint(hint.clone()).await
-                };
-                let Err(error) = attempt.await else { return };
-                tracing::warn!(session = %hint.session, %error, "cannot store the rollback hint; retrying");
-                self.shared.runtime.sleep(ROLLBACK_RETRY_DELAY).await;
-            }
-        };
-        let poll = async {
-            loop {
-                self.shared.runtime.sleep(ROLLBACK_RETRY_DELAY).await;
-                let stored = Operation::new(&self.shared).read_hint::<RecordHint>(&key).await;
-                if stored.ok().flatten().is_some_and(|it| it.has_rollback_of(hint)) {
-                    return;
-                }
-            }
-        };
-        futures::future::select(pin!(write), pin!(poll)).await;
-    }
-
-    /// Returns every session's [`Self::write_record_hint`], merged with the
-    /// [`rollback_hint`](crate::UploadOptions::rollback_hint) of its uploads.
+    /// Returns the hint about each session, merged from those of the replicas and the hosts.
     pub async fn read_record_hints(&self) -> Result<Vec<RecordHint>, StallError> {
         let read_hints = |kind| self.read_hints::<RecordHint>(kind);
         let (records, rollbacks) = futures::try_join!(read_hints(RECORDS), read_hints(ROLLBACKS))?;
@@ -147,24 +81,6 @@ impl Operation<'_> {
         self.write_hint(SNAPSHOTS, session.as_str(), &manifests).await
     }
 
-    /// Adds `hint` to the stored one. Each attempt reads first, because an upload can outlast a restore,
-    /// after which another host may have stored a later rollback.
-    pub(crate) async fn merge_rollback_hint(&self, mut hint: RecordHint) -> Result<(), StallError> {
-        let key = self.engine.keys.format_hint_key(ROLLBACKS, hint.session.as_str());
-        let mut backoff = self.engine.create_backoff();
-        loop {
-            let stored = self.read_hint::<RecordHint>(&key).await?;
-            stored.iter().for_each(|stored| hint.merge_or_replace_hint(stored));
-            if stored.as_ref() == Some(&hint) {
-                return Ok(());
-            }
-            match self.put_hint(&key, encode_hashed_record(MAGIC, &hint).into()).await {
-                Ok(()) => return Ok(()),
-                Err(error) => self.wait_for_retry(&mut backoff, &key, &error.to_string()).await?,
-            }
-        }
-    }
-
     /// Returns the keys and lengths of the manifests that the hint about `session` names.
     pub(crate) async fn read_snapshot_hint(
         &self,
@@ -172,17 +88,6 @@ impl Operation<'_> {
     ) -> Result<Vec<(String, u64)>, StallError> {
         let key = self.engine.keys.format_hint_key(SNAPSHOTS, session.as_str());
         Ok(self.read_hint(&key).await?.unwrap_or_default())
-    }
-
-    /// Writes nothing to a store that lacks the cluster's marker.
-    async fn write_hint_to_cluster_store(
-        &self,
-        kind: &str,
-        name: &str,
-        value: &impl Serialize,
-    ) -> Result<(), StallError> {
-        self.wait_for_marker(name).await?;
-        self.write_hint(kind, name, value).await
     }
 
     async fn write_hint(

@@ -81,7 +81,6 @@ impl SyntheticHost {
             pending: event.map(create_report),
             serving: is_unconfirmed.then(|| create_report(VmEvent::Serving)),
             intent: Some(intent),
-            is_rollback_unconfirmed: false,
         };
         self.link.update_vm(&(session.clone(), vm), reports);
     }

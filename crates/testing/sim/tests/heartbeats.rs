@@ -113,7 +113,7 @@ fn is_lease_renewed(seed: u64, planted_bug: Option<&'static str>) -> bool {
         let timeouts = Timeouts::default();
         let client = cluster.create_client(cluster.client_runtime());
         let session = client.create_default_session().await.unwrap();
-        // The upload must be the only request in the outage, so the hint of the start is stored first.
+        // The upload must be the only request in the outage, so earlier ones end first.
         world.sleep(SECOND).await;
         cluster.store().set_available(false);
         client.evict_session(&session.id, session.epoch).await.unwrap();

@@ -29,7 +29,6 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::hosts::bindings::BindingWatch;
@@ -108,12 +107,7 @@ pub(super) async fn resume(
     id: &SessionId,
     request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
-    let may_roll_back = request.options.allow_rollback;
     let result = make_active(node, id, request).await;
-    // It may be the repeat of a rollback whose replica has failed.
-    if may_roll_back && result.as_ref().is_ok_and(|(session, _)| session.rollback_count > 0) {
-        store_record_hint(node, id.clone()).await;
-    }
     result.inspect_err(|error| {
         use ErrorCode::{NoCapacity, Overloaded, Unavailable};
         if let ResumeError::Other(ApiError {
@@ -252,12 +246,11 @@ fn predict_wait(
     id: &SessionId,
     refusal: Option<&Refusal>,
 ) -> Option<Priority> {
-    use SessionState::{Active, Idle, Resuming, Unreachable};
+    use SessionState::{Idle, Resuming, Unreachable};
     let session = state.get_session(id)?;
     match (refusal, session.state()) {
         (Some(Refusal::AwaitingDrain), _) => Some(Priority::Upload),
         (None, Idle | Resuming | Unreachable) => Some(Priority::Restore),
-        (None, Active) if session.is_rollback_unconfirmed() => Some(Priority::Restore),
         _ => None,
     }
 }
@@ -275,8 +268,7 @@ pub(super) async fn wait_for_binding(
 ) -> Result<(api::Session, Attempt), ApiError> {
     let failure = wait_for_session(node, id, (TRANSFER_TIMEOUT, "the restore"), |_, session| {
         let failure = session.start_failure().filter(|failure| failure.index > accepted.index);
-        let is_pending = session.state() == SessionState::Resuming
-            || (session.state() == SessionState::Active && session.is_rollback_unconfirmed());
+        let is_pending = session.state() == SessionState::Resuming;
         (!is_pending).then(|| Ok(failure.cloned()))
     });
     if let Some(failure) = failure.await? {

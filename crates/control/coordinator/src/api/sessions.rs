@@ -23,7 +23,6 @@ use super::resume::wait_for_binding;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
 use crate::controllers::recovery::read_recovered_state;
-use crate::controllers::recovery::record_hints::store_record_hint;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -236,10 +235,7 @@ pub(super) async fn set_idle_timeout(
     let create_command =
         |generation| SessionCommand::UpdateIdleTimeout { session, generation, timeout };
     let get_generation = Session::idle_timeout_generation;
-    let session =
-        update_setting(&node, &id, request.generation, get_generation, create_command).await?;
-    store_record_hint(&node, id).await;
-    Ok(Json(session))
+    update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }
 
 /// Set the time within which each write of the sandbox is saved while it is in use. Does not resume it.

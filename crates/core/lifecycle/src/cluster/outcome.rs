@@ -194,8 +194,6 @@ pub struct Effect {
     pub epoch_alarms: Vec<(SessionId, Epoch)>,
     /// The sessions of reported VMs that need a [`crate::SessionCommand::RecordLookup`].
     pub unknown_sessions: Vec<SessionId>,
-    /// The sessions whose idle timeout was updated, or whose rollback was completed.
-    pub outdated_hints: Vec<SessionId>,
     /// The transitions and rejected actions.
     pub events: Vec<(SessionId, SessionEvent)>,
     /// The restores that began and that [`crate::PlacementCommand::MoveRestore`] can move.

@@ -98,9 +98,6 @@ impl<'a> Transaction<'a> {
             }
             let stage = ResumeStage::from_change(&previous, &session);
             self.effect.resume_stages.extend(stage.map(|stage| (session.id.clone(), stage)));
-            if session.has_later_hint_than(&previous) {
-                self.effect.outdated_hints.push(session.id.clone());
-            }
             let was_vm_removed = session.retired.len() < previous.retired.len();
             if was_vm_removed || previous.saved_id() != session.saved_id() {
                 self.effect.collectable_sessions.push(session.id.clone());

@@ -9,7 +9,7 @@ use super::{
     DestroyPermit, Eviction, HostView, KeptSnapshot, Process, ReadBackWork, RunState, UploadPlan,
     UploadPriority, VmMachine,
 };
-use crate::{Assignment, Instant, Intent, LeasePeriod, RecordHint, SnapshotId, SnapshotRef};
+use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId, SnapshotRef};
 
 /// An effect of the machine. Those up to `Destroy` are operations: the agent reports the result as an
 /// `Observation`, and if it reports none, the machine asks again. The others take no time.
@@ -47,8 +47,6 @@ pub enum Action {
     CheckUpload(SnapshotRef),
     /// Run this read-back, and stop any other.
     SetReadBack(Box<ReadBackWork>),
-    /// Store this hint, and stop storing any other.
-    StoreRollbackHint(Option<RecordHint>),
 }
 
 impl VmMachine {
@@ -133,8 +131,7 @@ impl VmMachine {
             .lease
             .valid_period(host.now)
             .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze)
-            .filter(|_| !self.is_awaiting_archive(host))
-            .filter(|_| self.get_unstored_rollback_hint().is_none());
+            .filter(|_| !self.is_awaiting_archive(host));
         let expected_run_state = match (period, self.eviction) {
             (Some(_), Some(Eviction::Accepted { grace_deadline }))
                 if self.open_request_count > 0

@@ -1,7 +1,7 @@
 //! The actions that steer a VM's background work. None takes time, and each is returned once.
 
 use super::{Action, ReadBackWork, UploadPriority, VmMachine};
-use crate::{Incarnation, Instant, Intent, RecordHint, SnapshotPurpose};
+use crate::{Incarnation, Instant, Intent, SnapshotPurpose};
 
 /// What the background actions so far have asked of the agent.
 #[derive(Debug, Default)]
@@ -14,7 +14,6 @@ pub(super) struct BackgroundWork {
     /// Whether an [`Action::CheckUpload`] is in flight.
     pub(super) is_checking_upload: bool,
     pub(super) read_back: ReadBackWork,
-    rollback_hint: Option<RecordHint>,
 }
 
 impl VmMachine {
@@ -22,7 +21,6 @@ impl VmMachine {
     /// calls this after an observation that arrives while an operation is in progress.
     pub fn take_background_actions(&mut self, now: Instant) -> Vec<Action> {
         let (priority, read_back) = (self.get_upload_priority(), self.plan_read_back_work());
-        let hint = self.get_unstored_rollback_hint().cloned();
         let actions = [
             replace_if_changed(&mut self.background.upload_priority, Some(priority))
                 .map(|_| Action::SetUploadPriority(priority)),
@@ -31,8 +29,6 @@ impl VmMachine {
             self.take_check_action(),
             replace_if_changed(&mut self.background.read_back, read_back)
                 .map(|work| Action::SetReadBack(work.into())),
-            replace_if_changed(&mut self.background.rollback_hint, hint)
-                .map(Action::StoreRollbackHint),
         ];
         actions.into_iter().flatten().collect()
     }

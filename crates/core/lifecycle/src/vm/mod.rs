@@ -47,7 +47,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::{
     Assignment, Attempt, ExitReason, HostLease, Incarnation, Instant, Intent, LeasePeriod,
-    LogIndex, ManifestDigest, RecordHint, RestoreFailure, VmContents, VmKey,
+    LogIndex, ManifestDigest, RestoreFailure, VmContents, VmKey,
 };
 
 /// The state of the host that a VM's decisions depend on.
@@ -131,8 +131,6 @@ pub enum Observation {
     },
     /// The cluster's store has a new id, and may lack what was uploaded under the previous one.
     StoreReplaced,
-    /// The store has this result of [`VmMachine::get_unstored_rollback_hint`].
-    RollbackHintStored(Box<RecordHint>),
     /// `Destroy` succeeded.
     Destroyed {
         /// Whether the driver verified that the VM's process has ended.
@@ -199,7 +197,6 @@ pub struct VmMachine {
     last_stored: Option<Upload>,
     /// The newest snapshot of an earlier agent or store id, until it is found in the cluster's store.
     unconfirmed_id: Option<crate::SnapshotId>,
-    stored_rollback_hint: Option<Box<RecordHint>>,
     upload_count: u64,
     checkpoints: Checkpoints,
     /// When the accepted forced eviction closed admission.
@@ -242,7 +239,6 @@ impl VmMachine {
             is_recorded_upload_running: false,
             last_stored: None,
             unconfirmed_id: None,
-            stored_rollback_hint: None,
             upload_count: 0,
             checkpoints: Checkpoints::new(now),
             paused_at: None,
@@ -270,17 +266,6 @@ impl VmMachine {
     /// Returns the latest assignment.
     pub fn assignment(&self) -> Option<&Assignment> {
         self.assignment.as_deref()
-    }
-
-    /// Returns the hint that the store must have before the VM may run. Without it, the restore of an
-    /// earlier backup would revive writes that the VM's answers have shown as discarded.
-    pub fn get_unstored_rollback_hint(&self) -> Option<&RecordHint> {
-        let assignment = self.assignment().filter(|it| it.is_rollback_unconfirmed)?;
-        let stored = self.stored_rollback_hint.as_ref();
-        assignment
-            .rollback_hint
-            .as_deref()
-            .filter(|hint| !stored.is_some_and(|it| it.has_rollback_of(hint)))
     }
 
     /// Returns the known number of guest reboots since the VM was created.
@@ -448,9 +433,6 @@ impl VmMachine {
                 self.record_upload_check(is_present)
             }
             Observation::StoreReplaced => self.record_store_replacement(),
-            Observation::RollbackHintStored(hint) => {
-                (self.stored_rollback_hint, self.last_activity) = (Some(hint), now);
-            }
             Observation::Destroyed { is_exit_verified } => {
                 self.was_found |= is_exit_verified;
                 self.process = Process::Destroyed;
@@ -486,7 +468,6 @@ impl VmMachine {
         self.get_leased_assignment(host).is_some()
             && !self.awaits_freeze
             && !self.is_awaiting_archive(host)
-            && self.get_unstored_rollback_hint().is_none()
             && period
                 .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))
     }

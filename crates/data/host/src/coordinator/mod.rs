@@ -9,4 +9,3 @@ pub(crate) mod log_position;
 pub(crate) mod registration;
 pub(crate) mod report_schedule;
 pub(crate) mod reporter;
-pub(crate) mod start_hint;

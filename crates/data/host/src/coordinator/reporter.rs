@@ -51,7 +51,5 @@ fn examine_vm(host: &Host, key: &SlotKey, check_times: &mut CheckTimes) {
     }
     let (serving, intent) =
         (machine.get_serving_report(&view), machine.assignment().map(|it| it.intent));
-    let is_rollback_unconfirmed = machine.assignment().is_some_and(|it| it.is_rollback_unconfirmed);
-    host.link
-        .update_vm(key, VmReports { pending: report, serving, intent, is_rollback_unconfirmed });
+    host.link.update_vm(key, VmReports { pending: report, serving, intent });
 }

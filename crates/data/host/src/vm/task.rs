@@ -8,10 +8,9 @@ use futures::future::{self, BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, select_biased};
 use sandplane_lifecycle::{
-    Action, DirtySizes, ExitReason, Instant, Observation, RecordHint, SnapshotId, VmContents,
-    VmMachine,
+    Action, DirtySizes, ExitReason, Instant, Observation, SnapshotId, VmContents, VmMachine,
 };
-use sandplane_runtime::{Backoff, Task};
+use sandplane_runtime::Backoff;
 use sandplane_snapshot::{VmStart, read_vm_origin};
 use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
@@ -46,7 +45,6 @@ struct VmTask {
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
     restored_base: Option<Option<SnapshotId>>,
     read_backs: ReadBackRunner,
-    hint_task: Option<Task<()>>,
 }
 
 /// Drives a VM until it is destroyed.
@@ -60,7 +58,6 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         backoff: None,
         restored_base: None,
         read_backs: ReadBackRunner::default(),
-        hint_task: None,
     };
     let mut storage_task = None;
     let mut policy_follower = PolicyFollower::default();
@@ -95,10 +92,6 @@ impl VmTask {
                 self.transfer = check_earlier_upload(host.clone(), snapshot).boxed().fuse();
             }
             Action::SetReadBack(work) => self.read_backs.set_work(host, slot, *work),
-            Action::StoreRollbackHint(hint) => {
-                let write = hint.map(|hint| store_rollback_hint(host.clone(), slot.clone(), hint));
-                self.hint_task = write.map(|write| host.runtime.spawn(write));
-            }
             operation => unreachable!("{operation:?} is not a background action"),
         }
     }
@@ -234,12 +227,6 @@ impl VmTask {
     fn observe(&mut self, observation: Observation) {
         self.slot.observe(observation, self.host.runtime.now());
     }
-}
-
-async fn store_rollback_hint(host: Arc<Host>, slot: Arc<VmSlot>, hint: RecordHint) {
-    host.engine.store_rollback_hint(&hint).await;
-    slot.observe(Observation::RollbackHintStored(hint.into()), host.runtime.now());
-    slot.task_signal.notify_one();
 }
 
 /// Yields the reboots and the exit of `vm`. The stream never ends.

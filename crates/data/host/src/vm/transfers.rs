@@ -78,15 +78,11 @@ async fn capture_and_upload(
         reuse_stored_packs,
     };
     let vm_reboot_count = slot.machine.lock().get_reboot_count();
-    // The capture can hold writes that followed a rollback which `plan` predates.
-    let rollback_hint =
-        slot.machine.lock().assignment().unwrap_or(assignment).rollback_hint.clone();
     let options = UploadOptions {
         working_set: create_hint(host, slot).await,
         handle: slot.upload_handle.clone(),
         rewrite: is_rewrite.then_some(rewrite),
         lineage: Some(SessionLineage { vm_reboot_count, ..assignment.to_lineage() }),
-        rollback_hint,
     };
     let upload = pin!(host.engine.upload_with_options(request, options));
     match select(pin!(wait_for_replaceable_capture(slot)), upload).await {

@@ -17,9 +17,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{
-    RecordHint, SessionLineage, SnapshotOrigin, SnapshotRef, UploadPriority,
-};
+use sandplane_lifecycle::{SessionLineage, SnapshotOrigin, SnapshotRef, UploadPriority};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Capture, Geometry};
@@ -68,8 +66,6 @@ pub struct UploadOptions {
     pub rewrite: Option<Rewrite>,
     /// What the manifest says about the session, for a recovery from a backup.
     pub lineage: Option<SessionLineage>,
-    /// A hint without which such a recovery could prefer a discarded VM. It is stored before the manifest.
-    pub rollback_hint: Option<Box<RecordHint>>,
 }
 
 /// Why one attempt at an upload ended.
@@ -106,7 +102,6 @@ struct Upload<'a> {
     working_set_hint: WorkingSetHint,
     rewrite: Option<Rewrite>,
     lineage: Option<SessionLineage>,
-    rollback_hint: Option<Box<RecordHint>>,
     /// Whether an earlier attempt could not read an object that it would have depended on.
     has_unusable_dependency: bool,
     queued: QueuedUpload,
@@ -159,7 +154,6 @@ impl SnapshotEngine {
             working_set_hint: options.working_set,
             rewrite: options.rewrite,
             lineage: options.lineage,
-            rollback_hint: options.rollback_hint,
             has_unusable_dependency: false,
             queued: self.shared.upload_scheduler.add_upload(options.handle),
             admission: tokio::sync::Mutex::new(()),
@@ -262,9 +256,6 @@ impl Upload<'_> {
             packs: packs.iter().map(PackPages::to_entry).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
-        if let Some(hint) = self.rollback_hint.as_deref() {
-            self.operation.merge_rollback_hint(hint.clone()).await?;
-        }
         // The marker precedes the listing, which could otherwise be that of another volume.
         let (snapshot, ()) = try_join(self.store_manifest(manifest), self.require_marker()).await?;
         if !is_bug_planted("r8_failed_put_counts_as_stored") {

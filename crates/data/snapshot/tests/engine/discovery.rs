@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use sandplane_lifecycle::{RecordHint, SearchResult};
-use sandplane_runtime::StoreError;
-use sandplane_snapshot::{RestoreError, UploadOptions};
+use sandplane_runtime::{ObjectStore, StoreError};
+use sandplane_snapshot::RestoreError;
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, Session, run_test};
-use crate::store::{Fault, Method};
+use crate::store::Fault;
 
 /// Returns the result of the search for the only session in the store.
 async fn search_store(fixture: &Fixture) -> SearchResult {
@@ -148,14 +148,9 @@ fn key_of_a_hint_has_no_suffix_that_a_store_omits_from_listings() {
     run_test(0, async |fixture| {
         fixture.save_session(&mut Session::with_packs("alice__XLDIR__", 1), true).await;
         assert_eq!(fixture.store.find_keys("/hints/", "").len(), 1);
-        fixture
-            .engine
-            .write_start_hint(&"host__XLDIR__".parse().unwrap(), &Default::default())
-            .await
-            .unwrap();
         assert_eq!(fixture.store.find_keys("/hints/", "__XLDIR__"), [""; 0]);
         fixture.engine.delete_hints(&["alice__XLDIR__".parse().unwrap()]).await.unwrap();
-        assert_eq!(fixture.store.find_keys("/hints/", "").len(), 1);
+        assert_eq!(fixture.store.find_keys("/hints/", "").len(), 0);
     });
 }
 
@@ -169,26 +164,15 @@ fn create_rollback_hint(session: &Session, first_epoch: u64, epoch: u64) -> Reco
 }
 
 #[test]
-fn manifest_waits_for_its_rollback_hint_which_replaces_no_later_one() {
+fn hints_of_a_replica_and_a_host_merge_to_the_later_rollback() {
     run_test(0, async |fixture| {
-        let mut session = Session::with_packs("alice", 1);
+        let session = Session::with_packs("alice", 1);
         let [first, second, other_session] = [(0, 10), (0, 20), (30, 40)]
             .map(|(first_epoch, epoch)| create_rollback_hint(&session, first_epoch, epoch));
-        let mut start_upload = |hint: &RecordHint| {
-            let rollback_hint = Some(hint.clone().into());
-            let options = UploadOptions { rollback_hint, ..UploadOptions::default() };
-            Box::pin(fixture.engine.upload_with_options(session.create_request(true), options))
-        };
-        fixture.store.set_faults(|method, key| {
-            (method == Method::Put && key.contains("/hints/rollbacks/")).then_some(Fault::Fail)
-        });
-        let mut first_upload = start_upload(&first);
-        assert!(fixture.runtime.timeout(Duration::from_secs(60), &mut first_upload).await.is_err());
-        assert_eq!(fixture.store.find_keys("alice", ".manifest").len(), 0);
-
-        fixture.store.clear_faults();
-        start_upload(&second).await.unwrap();
-        first_upload.await.unwrap();
+        fixture.engine.write_record_hint(&second).await.unwrap();
+        let key = fixture.store.find_keys("/hints/records/", "").remove(0);
+        let data = fixture.store.get(&key, None).await.unwrap();
+        fixture.store.put(&key.replace("/records/", "/rollbacks/"), data).await.unwrap();
         for (record_hint, expected) in [(&first, &second), (&other_session, &other_session)] {
             fixture.engine.write_record_hint(record_hint).await.unwrap();
             assert_eq!(fixture.engine.read_record_hints().await, Ok(vec![expected.clone()]));

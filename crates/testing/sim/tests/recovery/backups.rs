@@ -302,7 +302,10 @@ fn delete_removes_the_hints_about_its_session() {
             keys.iter().filter(|key| key.contains("/hints/") && key.ends_with("/s")).count()
         };
         script.create_idle_session(1).await;
-        script.client.set_idle_timeout(&script.id, None).await.unwrap();
+        let hint = script
+            .cluster
+            .read_committed_state(|state| state.get_session(&script.id).unwrap().to_record_hint());
+        script.cluster.create_client_engine().await.write_record_hint(&hint).await.unwrap();
         let initial_count = count_keys();
         script.client.delete_session(&script.id, None).await.unwrap();
         script.cluster.world().sleep(Duration::from_secs(15)).await;

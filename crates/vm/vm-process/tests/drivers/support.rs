@@ -63,8 +63,6 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         max_unsaved_age: None,
         absent_in: None,
         vm_reboot_count: 0,
-        rollback_hint: None,
-        is_rollback_unconfirmed: false,
         required_index: Default::default(),
         is_save_unarchived: false,
         suspended_eviction: None,

@@ -5,7 +5,6 @@ mod gate;
 pub(crate) mod host_stores;
 mod importer;
 pub(crate) mod joint_restart;
-pub(crate) mod record_hints;
 mod replay;
 pub(crate) mod store_binding;
 pub(crate) mod store_move;

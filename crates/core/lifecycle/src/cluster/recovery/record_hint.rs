@@ -1,5 +1,5 @@
 //! The facts about a session that no manifest holds until its next capture: its idle timeout, and
-//! what its latest rollback has discarded. The object store keeps them for a restore from a backup.
+//! what its latest rollback has discarded. Releases without an archived log stored them for the importer.
 
 use std::time::Duration;
 
@@ -53,11 +53,6 @@ impl RecordHint {
         self.last_rollback.is_some_and(|it| it.has_discarded(capture))
     }
 
-    /// Returns whether it has the rollback of `other`, or a later one of the same session.
-    pub fn has_rollback_of(&self, other: &Self) -> bool {
-        self.first_epoch == other.first_epoch && self.last_rollback >= other.last_rollback
-    }
-
     /// Takes each part of `other` that is later, unless that is the hint of another session.
     pub fn merge_hint(&mut self, other: &Self) {
         if other.first_epoch != self.first_epoch {
@@ -85,7 +80,7 @@ impl RecordHint {
 }
 
 impl Session {
-    /// Returns the value that its hint in the store should have.
+    /// Returns its facts as a hint.
     pub fn to_record_hint(&self) -> RecordHint {
         let extension = self.extension();
         RecordHint {
@@ -97,38 +92,9 @@ impl Session {
         }
     }
 
-    /// Returns whether its latest rollback started its VM, which has not been reported as serving since.
-    /// That report shows that the store has the rollback.
-    pub fn is_rollback_unconfirmed(&self) -> bool {
-        let rollback = self.extension().recovery.last_rollback.filter(|_| !self.is_unverified);
-        rollback.zip(self.activated.as_ref()).is_some_and(|(rollback, vm)| {
-            rollback.kept_vm.is_none()
-                && rollback.vm == vm.placement.vm
-                && vm.confirmed_epoch.0 < rollback.vm.0
-        })
-    }
-
-    /// Returns its hint if its latest rollback is unconfirmed, or continued on the adopted VM `vm`.
-    pub(crate) fn get_rollback_hint(&self, vm: VmId) -> Option<Box<RecordHint>> {
-        let rollback = self.extension().recovery.last_rollback?;
-        (rollback.kept_vm == Some(vm) || self.is_rollback_unconfirmed())
-            .then(|| self.to_record_hint().into())
-    }
-
     /// Returns whether its latest rollback has discarded `capture`.
     pub fn is_capture_discarded(&self, capture: SnapshotId) -> bool {
         self.extension().recovery.last_rollback.is_some_and(|it| it.has_discarded(capture))
-    }
-
-    /// Returns whether it has an update or a rollback that `previous` lacks. A recovery finds both in the
-    /// store or in a VM, and so does not count.
-    pub(crate) fn has_later_hint_than(&self, previous: &Self) -> bool {
-        let (current, earlier) = (self.extension(), previous.extension());
-        let is_updated = current.idle_timeout_version > earlier.idle_timeout_version
-            && current.idle_timeout_generation.follows(earlier.idle_timeout_generation);
-        is_updated
-            || (current.recovery.last_rollback > earlier.recovery.last_rollback
-                && !self.is_unverified)
     }
 
     /// Records that `vm` has been activated from the saved snapshot by a rollback.

@@ -461,8 +461,6 @@ impl Session {
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
                 absent_in: status.and_then(|status| status.absent_in),
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),
-                rollback_hint: activated.and_then(|_| self.get_rollback_hint(placement.vm)),
-                is_rollback_unconfirmed: activated.is_some() && self.is_rollback_unconfirmed(),
                 required_index: match intent {
                     Intent::Retire => self.extension().archive.destroy_index,
                     _ => self.get_run_index(),

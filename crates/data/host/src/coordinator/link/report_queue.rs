@@ -15,7 +15,7 @@ use super::SlotKey;
 
 /// Delay before a report that was committed without effect is sent again.
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
-/// Limit on a deferral. A report of [`VmEvent::Serving`] gets it, unless a rollback waits for that.
+/// Limit on a deferral. A report of [`VmEvent::Serving`] gets it.
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// A commit has queued for as long as it took more than this many times the fastest one.
 const UNLOADED_LATENCY_FACTOR: u32 = 2;
@@ -33,8 +33,6 @@ pub struct VmReports {
     pub serving: Option<VmReport>,
     /// The intent of the VM's assignment.
     pub intent: Option<Intent>,
-    /// Whether a rollback waits for the commit of `serving`.
-    pub is_rollback_unconfirmed: bool,
 }
 
 impl VmReports {
@@ -81,9 +79,7 @@ impl ReportQueue {
             true if now < state.deferral_expires_at => state.deferral,
             _ => Duration::ZERO,
         };
-        let serving_deferral =
-            if reports.is_rollback_unconfirmed { Duration::ZERO } else { MAX_DEFERRAL };
-        let items = [(false, reports.pending, deferral), (true, reports.serving, serving_deferral)];
+        let items = [(false, reports.pending, deferral), (true, reports.serving, MAX_DEFERRAL)];
         for (is_serving, report, deferral) in items {
             let (key, due_at) = ((key.clone(), is_serving), now + deferral);
             match (report, state.entries.get_mut(&key)) {
