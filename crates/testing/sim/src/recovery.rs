@@ -25,8 +25,10 @@ impl Cluster {
             ..RecoveryOptions::default()
         });
         self.restore_backup(backup);
-        for key in self.store().list_keys().iter().filter(|key| key.starts_with("archive/")) {
-            self.store().remove_object(key);
+        for store in [self.store(), self.get_wrong_store()] {
+            for key in store.list_keys().iter().filter(|key| key.starts_with("archive/")) {
+                store.remove_object(key);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Repeated restores of a backup without a store id into a store that the first of them has accepted.
+//! Repeated imports of a backup without a store id into a store that the first of them has accepted.
 
 use std::time::Duration;
 
@@ -35,11 +35,11 @@ fn repeated_acceptance_needs_the_flag_and_ignores_no_later_move() {
         hosts.into_iter().for_each(|host| cluster.kill_node(host));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
-        cluster.restore_backup(backup.clone());
+        cluster.import_backup(backup.clone());
         record_confirmation().await;
 
         cluster.restart_with_abandoned_timeline(Node::Replica(1), None);
-        cluster.restore_backup(backup.clone());
+        cluster.import_backup(backup.clone());
         hosts.into_iter().for_each(|host| cluster.start_node(host));
         record_confirmation().await;
         cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
@@ -53,7 +53,7 @@ fn repeated_acceptance_needs_the_flag_and_ignores_no_later_move() {
         cluster.open_timeline().await;
         wait_until_settled().await;
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         record_confirmation().await;
     });
     assert_eq!(

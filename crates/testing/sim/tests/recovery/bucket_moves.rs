@@ -52,7 +52,7 @@ async fn restore_with_former_bucket(script: &Script, are_hosts_off: bool) -> Byt
     let is_stopped = |node: &Node| are_hosts_off || matches!(node, Node::Replica(_));
     cluster.list_servers().filter(is_stopped).for_each(|node| cluster.kill_node(node));
     set_replica_stores(script, false);
-    cluster.restore_backup(backup.clone());
+    cluster.import_backup(backup.clone());
     get_settled_store_id(script).await;
     backup
 }
@@ -82,7 +82,7 @@ fn recovery_from_the_former_bucket_without_hosts_allows_no_rollback_and_can_be_r
         assert!(error.to_string().contains("hosts use another object store"), "{error}");
         set_replica_stores(script, true);
         get_settled_store_id(script).await;
-        script.restore_backup(backup).await;
+        script.import_backup(backup).await;
         script.accept_rollback().await.unwrap();
         script.read_value().await
     };
@@ -98,7 +98,7 @@ fn restore_with_the_new_bucket_exceeds_the_counters_of_repeated_refused_restores
         for is_new_store in [false, false, false, true] {
             cluster.list_replicas().for_each(|node| cluster.kill_node(node));
             set_replica_stores(script, is_new_store);
-            cluster.restore_backup(backup.clone());
+            cluster.import_backup(backup.clone());
             get_settled_store_id(script).await;
             if is_new_store {
                 script.wait_for_state(|state| state.recovery_phase().is_none()).await;
@@ -122,7 +122,7 @@ fn surviving_vm_outlives_a_restore_with_the_former_bucket() {
         for is_new_store in [false, true] {
             cluster.list_servers().for_each(|node| cluster.kill_node(node));
             cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, is_new_store));
-            cluster.restore_backup(backup.clone());
+            cluster.import_backup(backup.clone());
             get_settled_store_id(script).await;
             hosts.iter().for_each(|&host| cluster.start_node(host));
             get_settled_store_id(script).await;
@@ -152,7 +152,7 @@ fn check_surviving_vm_states(hosts: &[Node], expected_states: [SessionState; 2])
         script.resume_on_host(1).await.unwrap();
         script.write_value(2).await;
         cluster.list_servers().for_each(|node| cluster.kill_node(node));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         script.wait_for_state(|state| state.recovery_phase().is_none()).await;
         hosts.iter().for_each(|&host| cluster.start_node(host));
         script.wait_for_state(|state| state.hosts().any(|host| host.vm_count() > 0)).await;
@@ -205,7 +205,7 @@ fn rollback_does_not_record_an_upload_to_an_unconfirmed_former_bucket() {
 /// Restores `backup`, runs host 1 for less than the suspect timeout, and then starts host 2.
 async fn kill_host_before_store_confirmation(script: &Script, backup: Bytes) {
     let cluster = &script.cluster;
-    cluster.restore_backup(backup);
+    cluster.import_backup(backup);
     get_settled_store_id(script).await;
     cluster.start_node(Node::Host(1));
     script.wait_for_state(|state| state.hosts().any(|host| host.vm_count() > 0)).await;
@@ -309,7 +309,7 @@ fn restore_into_an_accepted_empty_store_needs_no_marker_that_the_hosts_know() {
         get_settled_store_id(script).await;
         let backup = script.client.export_backup().await.unwrap();
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
         cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         get_settled_store_id(script).await;
@@ -340,7 +340,7 @@ fn restore_of_a_backup_without_a_store_id_ends_in_an_accepted_empty_store() {
         assert!(has_store_id().await);
         let lost_timeline = cluster.get_timeline();
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         assert!(!has_store_id().await);
         cluster.restart_with_abandoned_timeline(Node::Replica(1), lost_timeline);
         assert!(has_store_id().await);
@@ -383,7 +383,7 @@ fn acceptance_that_the_binding_did_not_need_skips_no_check() {
             store.insert_object(&key.replace("/stores/0-", "/stores/9-"), "marker".into());
         }
         cluster.restart_with_abandoned_timeline(Node::Replica(1), "none".parse().ok());
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
     }));
 }
 
@@ -394,7 +394,7 @@ fn accepted_store_is_confirmed_after_the_removal_of_the_flag() {
         hosts.into_iter().for_each(|host| cluster.kill_node(host));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         let lost_timeline = cluster.get_timeline();
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         for timeline in [lost_timeline, None] {
             cluster.world().sleep(SETTLE_TIME).await;
             cluster.restart_with_abandoned_timeline(Node::Replica(1), timeline);
@@ -414,9 +414,9 @@ fn store_id_that_an_accepted_restore_has_discarded_blocks_no_later_restore() {
         cluster.kill_node(Node::Host(2));
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
-        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        cluster.import_backup(script.client.export_backup().await.unwrap());
         cluster.start_node(Node::Host(2));
         get_settled_store_id(script).await;
         cluster.read_committed_state(ClusterState::get_unconfirmed_store_id)
@@ -432,12 +432,12 @@ fn move_after_an_accepted_restore_refuses_the_former_bucket() {
         let backup = script.client.export_backup().await.unwrap();
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
         let backup = script.client.export_backup().await.unwrap();
         move_bucket(script).await;
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
         cluster.read_committed_state(ClusterState::get_unconfirmed_store_id).is_some()
     };
@@ -462,7 +462,7 @@ fn failed_read_of_the_trusted_store_id_does_not_confirm_the_former_bucket() {
         move_bucket(script).await;
         set_unreadable_offset(Some(0));
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         let while_unreadable = is_confirmed().await;
         set_unreadable_offset(None);
         let while_readable = is_confirmed().await;
@@ -496,7 +496,7 @@ fn assert_only_new_bucket_is_confirmed(inject_fault: impl AsyncFn(&Script)) {
         move_bucket(script).await;
         inject_fault(script).await;
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         let is_former_confirmed = is_confirmed().await;
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
         [is_former_confirmed, is_confirmed().await]
@@ -532,7 +532,7 @@ fn two_damaged_log_position_copies_do_not_confirm_the_former_bucket() {
         move_bucket(script).await;
         corrupt_log_positions(cluster, &[0, 512]);
         cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
         cluster.read_committed_state(ClusterState::get_unconfirmed_store_id).is_some()
     };
@@ -548,7 +548,7 @@ fn host_that_was_off_since_before_an_accepted_store_confirms_a_restore() {
         store.list_keys().iter().for_each(|key| drop(store.remove_object(key)));
         cluster.restart_with_abandoned_timeline(Node::Replica(1), cluster.get_timeline());
         assert_ne!(get_settled_store_id(script).await, first_id);
-        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        cluster.import_backup(script.client.export_backup().await.unwrap());
         cluster.kill_node(Node::Host(2));
         cluster.start_node(host);
         get_settled_store_id(script).await;
@@ -570,7 +570,7 @@ fn restore_waits_for_the_trusted_store_id_of_each_host_with_a_lease() {
                 message.path == GetTrustedStoreId::PATH || message.path == FindStoreMarker::PATH;
             (is_dropped && message.destination.name() == name).then_some(MessageAction::Drop)
         });
-        cluster.restore_backup(script.client.export_backup().await.unwrap());
+        cluster.import_backup(script.client.export_backup().await.unwrap());
         let is_confirmed = async || {
             get_settled_store_id(script).await;
             cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
@@ -597,7 +597,7 @@ fn restore_needs_a_majority_of_all_hosts_whatever_their_ids() {
             for &number in if is_first_group_blocked { first_group } else { second_group } {
                 cluster.store().set_blocked(cluster.get_machine(Node::Host(number)), true);
             }
-            cluster.restore_backup(backup);
+            cluster.import_backup(backup);
             get_settled_store_id(script).await;
             cluster.read_committed_state(|state| state.get_unconfirmed_store_id().is_none())
         };
@@ -636,7 +636,7 @@ fn recovery_without_hosts_allows_a_delete_only_once_hosts_confirm_the_store() {
         let backup = script.client.export_backup().await.unwrap();
         hosts.iter().for_each(|&host| cluster.kill_node(host));
         cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-        cluster.restore_backup(backup);
+        cluster.import_backup(backup);
         get_settled_store_id(script).await;
         assert_eq!(cluster.read_committed_state(ClusterState::recovery_phase), None);
         let is_deleted = async || script.client.delete_session(&script.id, None).await.is_ok();
