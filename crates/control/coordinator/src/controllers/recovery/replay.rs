@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use sandplane_archive::{ArchiveEnd, ArchiveError, Replay};
 use sandplane_lifecycle::{
-    ArchivePosition, BindingBasis, ClusterState, Host, HostId, Instant, Refusal, ReplayStep,
-    TimelineId,
+    ArchivePosition, BindingBasis, ClusterState, Generation, Host, HostId, Instant, Refusal,
+    ReplayStep, TimelineId,
 };
 use sandplane_protocol::ApiError;
 use sandplane_protocol::node::HostEvidence;
@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::state_machine::ArchivedState;
 
 const MAX_CHUNK_BYTES: usize = 512 << 10;
+const MAX_UNKNOWN_GENERATIONS: u64 = 1000;
 const MAX_NAMED_HOST_COUNT: usize = 20;
 /// A race with a former cluster's writer that lasts this long is reported, and then repeated.
 const MAX_RACE_DURATION: Duration = Duration::from_secs(10);
@@ -166,6 +167,7 @@ impl<'a> Replayer<'a> {
         let addresses = find_replica_witnesses(node, wait_for_engine(node).await).await?;
         let timeline = match state.get_recovery_timeline() {
             Some(timeline) if Some(timeline) == latest_timeline => timeline,
+            _ if end.is_sealed() => generate_timeline(node, latest_timeline.map(skip_generations)),
             _ => generate_timeline(node, latest_timeline),
         };
         commit_timeline(node, &state, timeline, addresses, BindingBasis::Replay).await?;
@@ -299,6 +301,15 @@ impl<'a> Replayer<'a> {
             names.splice(MAX_NAMED_HOST_COUNT.., ["...".to_owned()]);
         }
         Err(ReplayError::SilentHosts { count, names: names.join(", ") })
+    }
+}
+
+/// Returns a timeline above the unknown successors of the sealed `timeline`. A silent host may know one
+/// of them, and would refuse an earlier timeline for ever.
+fn skip_generations(timeline: TimelineId) -> TimelineId {
+    TimelineId {
+        generation: Generation(timeline.generation.0 + MAX_UNKNOWN_GENERATIONS),
+        ..timeline
     }
 }
 
