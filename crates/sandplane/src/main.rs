@@ -26,7 +26,9 @@ use sandplane_client::{ClientError, Outcome};
 
 #[cfg(feature = "tools")]
 use crate::commands::{bench, chaos, check, load, sim};
-use crate::commands::{coordinator, demo, dev, e2b, fleet, host, session, store, template, token};
+use crate::commands::{
+    coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, token,
+};
 use crate::logging::LogArguments;
 
 #[global_allocator]
@@ -62,8 +64,10 @@ enum Command {
     Demo(demo::DemoArguments),
     /// Run a local cluster until SIGINT or SIGTERM
     Dev(dev::DevArguments),
-    /// Create, inspect, evict and resume sessions, and read and write their guests
+    /// Create, fork, inspect, evict and resume sessions, and read and write their guests
     Session(session::SessionArguments),
+    /// Create, list and delete named snapshots, from which sessions can start
+    Snapshot(snapshot::SnapshotArguments),
     /// Inspect and drain hosts, back up and verify the cluster, and throttle the local store
     Fleet(fleet::FleetArguments),
     /// Build, upload and list base images
@@ -115,6 +119,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         #[cfg(feature = "tools")]
         Command::Chaos(arguments) => run(Box::pin(chaos::run_chaos(arguments))),
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, &cli.log))),
+        Command::Snapshot(arguments) => run(Box::pin(snapshot::run_snapshot_command(arguments))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),

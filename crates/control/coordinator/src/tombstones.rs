@@ -48,6 +48,21 @@ pub(crate) async fn write_tombstone(node: &Node, id: &SessionId) -> Result<(), A
     engine.write_tombstone(id, floor).await.map_err(|it| to_error(&it))
 }
 
+/// Marks `id` in the store as a session whose objects an entry of the catalog may need.
+pub(crate) async fn mark_lender(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "cannot record in the object store that session {id} shares its data: {cause}"
+        ))
+    };
+    if node.read(|state| state.is_lender(id)) {
+        return Ok(());
+    }
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    check_store_with_timeout(node, engine).await.map_err(|error| to_error(&error))?;
+    engine.mark_lender(id).await.map_err(|error| to_error(&error))
+}
+
 async fn check_store_with_timeout(node: &Node, engine: &SnapshotEngine) -> Result<(), ApiError> {
     let check = node.runtime.timeout(CHALLENGE_TIMEOUT, check_replica_store(node, engine));
     let result = check.await.map_err(|it| ErrorCode::Unavailable.with_message(it))?;

@@ -245,7 +245,7 @@ impl Client {
         decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
     }
 
-    async fn post_json<T: DeserializeOwned>(
+    pub(crate) async fn post_json<T: DeserializeOwned>(
         &self,
         path: String,
         body: &impl Serialize,

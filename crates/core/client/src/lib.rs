@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod catalog;
 mod client;
 mod config;
 mod download;

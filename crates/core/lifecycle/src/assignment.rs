@@ -77,7 +77,7 @@ pub struct Assignment {
     /// The VM's size.
     #[tag(10, required)]
     pub size: VmSize,
-    /// The session's saved snapshot.
+    /// The session's saved snapshot. Until a fork has saved its own, that is another session's.
     #[tag(11)]
     pub saved: Option<SnapshotRef>,
     /// The session's base image.
@@ -135,7 +135,7 @@ pub struct Assignment {
 impl Assignment {
     /// Returns the id of the saved snapshot.
     pub fn saved_id(&self) -> Option<SnapshotId> {
-        self.saved.as_ref().and_then(SnapshotRef::snapshot_id)
+        self.saved.as_ref()?.get_id_in(&self.session)
     }
 
     /// Returns whether the VM waits for an entry after `previous_index`, up to `archived_index`.

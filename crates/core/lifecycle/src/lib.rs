@@ -34,12 +34,13 @@ pub use cluster::placement::{AttemptOutcome, Candidate, MAX_PLACEMENT_COUNT, Res
 pub use cluster::session::network::SessionNetwork;
 pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
-    Command, Effect, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity, IntegrityCommand,
-    InvalidTimelineId, Lease, LeaseId, LeaseState, NewSession, Outcome, PlacementCommand,
-    RecordHint, RecoveryCommand, RecoveryPhase, RecoveryStep, Refusal, Registration, ReplayStep,
-    ResumeFence, ResumeOptions, ResumeStage, Retention, RulesVersion, SavedSnapshot, SearchResult,
-    Session, SessionCommand, SessionEvent, SessionSpec, StartFailure, StoreCommand, StoreId,
-    Template, TemplateDamage, VmInventory,
+    Command, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity,
+    IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState, Loan, NamedSnapshot,
+    NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand, RecoveryPhase,
+    RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions, ResumeStage,
+    Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult, Session, SessionCommand,
+    SessionEvent, SessionSpec, Source, StartFailure, StoreCommand, StoreId, Template,
+    TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{
@@ -52,7 +53,9 @@ pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
-pub use names::{ClusterId, HostId, InvalidName, SessionId, TemplateName, VmKey, VmPlatform};
+pub use names::{
+    ClusterId, HostId, InvalidName, SessionId, SnapshotName, TemplateName, VmKey, VmPlatform,
+};
 pub use network_policy::{
     Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,
 };

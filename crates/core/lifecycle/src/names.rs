@@ -167,6 +167,8 @@ define_names! {
     HostId, "host id";
     /// Name of an immutable base image.
     TemplateName, "template name";
+    /// Name of a snapshot in the catalog, chosen by the client.
+    SnapshotName, "snapshot name";
     /// A driver with the settings on which its device state depends, such as the machine type and
     /// the CPU model. See [`VmPlatform::can_run`]. The stand-in VM has none.
     VmPlatform, "VM platform";

@@ -18,6 +18,12 @@ pub struct SnapshotId {
     pub sequence: u64,
 }
 
+impl SnapshotId {
+    /// The id, within a session, of the other session's snapshot from which it began. No VM has the
+    /// id 0, so it precedes every capture.
+    pub const INHERITED: Self = Self { vm: VmId(0), incarnation: Incarnation(0), sequence: 0 };
+}
+
 impl fmt::Display for SnapshotId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}-{}", self.vm, self.incarnation, self.sequence)
@@ -45,6 +51,16 @@ pub enum SnapshotOrigin {
     },
 }
 
+impl SnapshotOrigin {
+    /// Returns the captured session, or `None` for a template.
+    pub fn get_session(&self) -> Option<&SessionId> {
+        match self {
+            Self::Session { session, .. } => Some(session),
+            Self::Template { .. } => None,
+        }
+    }
+}
+
 /// Where the frames of one pack of a session are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackLocation {
@@ -65,7 +81,7 @@ pub struct ManifestDigest {
     pub length: u64,
     /// BLAKE3 hash of the manifest.
     pub hash: [u8; 32],
-    /// The packs that hold the predicted working set. Only a hint: the manifest is authoritative.
+    /// The session's own packs that hold the predicted working set. Only a hint: the manifest is authoritative.
     pub working_set: Vec<PackLocation>,
 }
 
@@ -104,6 +120,12 @@ pub struct SnapshotRef {
 }
 
 impl SnapshotRef {
+    /// Like [`Self::snapshot_id`], but [`SnapshotId::INHERITED`] unless `session` wrote the snapshot.
+    pub fn get_id_in(&self, session: &SessionId) -> Option<SnapshotId> {
+        let is_own = self.origin.get_session() == Some(session);
+        self.snapshot_id().map(|id| if is_own { id } else { SnapshotId::INHERITED })
+    }
+
     /// Returns the id of a session's snapshot, or `None` for a template.
     pub fn snapshot_id(&self) -> Option<SnapshotId> {
         match self.origin {

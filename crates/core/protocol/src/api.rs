@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
-    Integrity, NetworkPolicy, SessionId, SessionState, SnapshotOrigin, SnapshotRef, TemplateName,
-    VmId, VmPlatform, VmSize,
+    Integrity, NetworkPolicy, SessionId, SessionState, SnapshotName, SnapshotOrigin, SnapshotRef,
+    TemplateName, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Token;
+pub use crate::catalog::*;
 
 /// A session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -49,6 +50,14 @@ pub struct Session {
     /// The base image.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,
+    /// The session of which it is a fork, or whose named snapshot it began from. Absent once it is deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub parent: Option<SessionId>,
+    /// That named snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub snapshot: Option<SnapshotName>,
     /// Size of the guest's memory.
     pub memory_bytes: u64,
     /// Size of the guest's disk.
@@ -121,6 +130,10 @@ pub struct CreateSession {
     /// The base image. Default: all zeros.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,
+    /// The named snapshot to start from, which determines the template and the sizes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub snapshot: Option<SnapshotName>,
     /// A multiple of 4,096. Default: the template's, or 2 GiB.
     pub memory_bytes: Option<u64>,
     /// A multiple of 4,096. Default: the template's, or 10 GiB.
@@ -143,6 +156,7 @@ impl CreateSession {
         Self {
             id,
             template: None,
+            snapshot: None,
             memory_bytes: None,
             disk_bytes: None,
             metadata: None,

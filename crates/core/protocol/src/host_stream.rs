@@ -170,7 +170,18 @@ pub enum HostReply {
     Committed,
     /// Answers [`HostRequest::FindDeletedSessions`].
     #[tag(4)]
-    DeletedSessions(Vec<SessionId>),
+    DeletedSessions(DeletedSessions),
+}
+
+/// The deleted or unknown ones among a host's cached sessions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
+pub struct DeletedSessions {
+    /// Nothing needs any of their objects.
+    #[tag(1)]
+    pub unneeded: Vec<SessionId>,
+    /// Forks or named snapshots need those of their objects that the store still has.
+    #[tag(2)]
+    pub lenders: Vec<SessionId>,
 }
 
 /// The leader's decision on a heartbeat.

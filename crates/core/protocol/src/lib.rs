@@ -3,6 +3,7 @@
 pub mod api;
 mod auth;
 mod binding_token;
+mod catalog;
 mod error;
 pub mod guest;
 pub mod host_stream;

@@ -254,10 +254,14 @@ impl SnapshotEngine {
     ) -> Result<FoundManifest, RestoreError> {
         let operation = Operation::new(&self.shared);
         let (digest, manifest) = operation.read_listed_manifest(listed).await?;
-        let is_listed = |source: &PackPages| {
-            lengths.get(&operation.format_pack_key(source)) == Some(&source.pack.length())
-        };
-        let is_complete = PackPages::from_manifest(&manifest, &listed.origin).iter().all(is_listed);
+        let packs = PackPages::from_manifest(&manifest, &listed.origin);
+        let lenders = (packs.iter().map(|source| &source.writer))
+            .filter(|writer| writer.get_session() != listed.origin.get_session());
+        let lent_lengths = operation.list_owner_objects(lenders).await?;
+        let is_complete = packs.iter().all(|source| {
+            let key = operation.format_pack_key(source);
+            lengths.get(&key).or(lent_lengths.get(&key)) == Some(&source.pack.length())
+        });
         let Manifest { geometry, template, lineage, .. } = manifest;
         let snapshot = SnapshotRef { origin: listed.origin.clone(), manifest: digest };
         let found = FoundSnapshot { snapshot, size: geometry.size, template };

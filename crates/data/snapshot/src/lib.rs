@@ -13,6 +13,7 @@ mod error;
 mod format;
 mod hints;
 mod io;
+mod lenders;
 mod marker;
 mod read;
 mod read_back;

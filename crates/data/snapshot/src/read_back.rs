@@ -93,7 +93,10 @@ impl SnapshotEngine {
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };
-        let is_omitted = |source: &PackPages| matches!(source.writer, SnapshotOrigin::Session { id, .. } if Some(id) == *interrupted_upload);
+        let is_omitted = |source: &PackPages| {
+            source.writer.get_session() == snapshot.origin.get_session()
+                && matches!(source.writer, SnapshotOrigin::Session { id, .. } if Some(id) == *interrupted_upload)
+        };
         let unverified: Vec<_> =
             sources.iter().filter(|it| !is_omitted(it)).filter_map(select_unverified).collect();
         let jobs = unverified.into_iter().map(|it| operation.read_back_pack(it, progress));

@@ -85,7 +85,11 @@ impl SnapshotEngine {
         self.put_with_request_timeout(&key, NOTE).await
     }
 
-    async fn put_with_request_timeout(&self, key: &str, data: &[u8]) -> Result<(), StallError> {
+    pub(crate) async fn put_with_request_timeout(
+        &self,
+        key: &str,
+        data: &[u8],
+    ) -> Result<(), StallError> {
         let operation = Operation::new(&self.shared);
         if operation.put_between_marker_reads(key, data, Some(REQUEST_TIMEOUT)).await? {
             return Ok(());

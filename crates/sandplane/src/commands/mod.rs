@@ -13,6 +13,7 @@ pub(crate) mod dev;
 pub(crate) mod driver;
 pub(crate) mod e2b;
 pub(crate) mod fleet;
+mod fork;
 mod guest_network;
 mod history;
 pub(crate) mod host;
@@ -23,6 +24,7 @@ pub(crate) mod session;
 pub(crate) mod sim;
 #[cfg(feature = "tools")]
 mod sim_scenario;
+pub(crate) mod snapshot;
 pub(crate) mod store;
 pub(crate) mod template;
 pub(crate) mod token;

@@ -10,13 +10,14 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use sandplane_client::{Client, ClientError, Device, Outcome};
 use sandplane_lifecycle::{
-    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, TemplateName,
+    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, SnapshotName, TemplateName,
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
+use super::fork::{ForkArguments, fork_session};
 use super::history::show_history;
 use super::uploads::show_upload_progress;
 use crate::RequestApplied;
@@ -42,6 +43,9 @@ enum SessionCommand {
         /// Base image [default: all zeros]
         #[arg(long, value_name = "NAME")]
         template: Option<TemplateName>,
+        /// Start from this named snapshot
+        #[arg(long, value_name = "NAME", conflicts_with = "template")]
+        snapshot: Option<SnapshotName>,
         /// Memory size [default: the template's, or 2GiB]
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         memory: Option<u64>,
@@ -65,6 +69,8 @@ enum SessionCommand {
         #[command(flatten)]
         network: PolicyArguments,
     },
+    /// Create sessions that begin with a session's memory and disk
+    Fork(ForkArguments),
     /// Show a session
     Get {
         /// The session
@@ -200,7 +206,7 @@ fn parse_whole_seconds(text: &str) -> anyhow::Result<u64> {
     Ok(duration.as_secs())
 }
 
-fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parse_label(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("expected KEY=VALUE")
 }
 
@@ -212,6 +218,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         SessionCommand::Create {
             id,
             template,
+            snapshot,
             memory,
             disk,
             metadata,
@@ -221,6 +228,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             let request = CreateSession {
                 id: id.unwrap_or_else(|| client.generate_session_id()),
                 template,
+                snapshot,
                 memory_bytes: memory,
                 disk_bytes: disk,
                 metadata: Some(metadata.into_iter().collect()),
@@ -233,6 +241,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         SessionCommand::SetNetwork { id, network } => {
             client.set_network_policy(&id, &network.into_policy()?).await?
         }
+        SessionCommand::Fork(arguments) => return fork_session(&client, arguments, format).await,
         SessionCommand::Get { id } => client.get_session(&id).await?,
         SessionCommand::History { id } => return show_history(&client, &id, format).await,
         SessionCommand::List { state, host } => {
@@ -419,7 +428,7 @@ fn format_state(session: &Session) -> String {
     }
 }
 
-fn format_sessions(sessions: &[Session]) -> String {
+pub(super) fn format_sessions(sessions: &[Session]) -> String {
     let rows = sessions.iter().map(|session| {
         [
             session.id.to_string(),

@@ -23,6 +23,7 @@ mod diagnostics;
 mod e2b;
 mod eviction;
 mod failures;
+mod forks;
 mod host_faults;
 mod idempotency;
 mod inspection;

@@ -223,7 +223,7 @@ impl Cluster {
 
     /// Fails if the store has the object `key` without need.
     pub(crate) fn check_object_leak(&self, key: &str) -> CheckResult {
-        let MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
+        let state @ MonitorState { committed, sessions, .. } = &*self.monitor().state.lock();
         let Some((id, writer)) = parse_session_key(key) else { return Ok(()) };
         // A preloaded session that never changed has only its snapshot's objects.
         let Some(truth) = sessions.get(&id) else { return Ok(()) };
@@ -240,6 +240,7 @@ impl Cluster {
                 activated_id == Some(writer)
                     || is_recoverable
                     || roots.clone().any(|it| it.keys.contains(key))
+                    || state.is_lent_object(&id, key)
                     || self.store().get_object(key).is_none(),
                 P4,
                 "object_leaked",

@@ -10,10 +10,13 @@ use crate::node::Node;
 
 pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
     let code = match refusal {
-        Refusal::UnknownSession(_) | Refusal::UnknownHost(_) | Refusal::UnknownTemplate(_) => {
-            ErrorCode::NotFound
+        Refusal::UnknownSession(_)
+        | Refusal::UnknownHost(_)
+        | Refusal::UnknownTemplate(_)
+        | Refusal::UnknownSnapshot(_) => ErrorCode::NotFound,
+        Refusal::SessionExists(_) | Refusal::TemplateExists(_) | Refusal::SnapshotExists(_) => {
+            ErrorCode::AlreadyExists
         }
-        Refusal::SessionExists(_) | Refusal::TemplateExists(_) => ErrorCode::AlreadyExists,
         Refusal::InvalidSize(_) | Refusal::OutOfRange(_) => ErrorCode::InvalidRequest,
         Refusal::StaleEpoch { .. }
         | Refusal::StaleGeneration { .. }
@@ -26,6 +29,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::EpochAlarm
         | Refusal::LogLost
         | Refusal::UploadAbandoned(_)
+        | Refusal::SnapshotDeleted(_)
         | Refusal::UnsupportedRules(..)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
@@ -103,6 +107,8 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
             .filter(|_| session.state() == SessionState::Evicting)
             .and_then(|id| Some(state.get_host(id)?.url().to_string())),
         template: spec.template.as_ref().map(|template| template.name.clone()),
+        parent: session.get_source().map(|source| source.parent.clone()),
+        snapshot: session.get_source().and_then(|source| source.snapshot.clone()),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),

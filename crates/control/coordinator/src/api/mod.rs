@@ -7,6 +7,7 @@ mod checkpoint;
 mod cluster;
 pub(crate) mod conversions;
 mod fleet;
+mod forks;
 mod guest_proxy;
 mod hosts;
 mod inspection;
@@ -14,6 +15,7 @@ mod network;
 mod problems;
 mod resume;
 mod sessions;
+mod snapshots;
 mod store;
 mod uploads;
 mod verification;
@@ -46,7 +48,8 @@ use crate::node::Node;
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
         network::set_network_policy,
         verification::verify_session,
-        verification::report_template_damage,
+        verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
+        snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
@@ -76,6 +79,13 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
         .route("/v1/sessions/{id}/network", put(network::set_network_policy))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
+        .route("/v1/sessions/{id}/fork", post(forks::fork_session))
+        .route("/v1/sessions/{id}/snapshots", post(snapshots::create_snapshot))
+        .route("/v1/snapshots", get(snapshots::list_snapshots))
+        .route(
+            "/v1/snapshots/{name}",
+            get(snapshots::get_snapshot).delete(snapshots::delete_snapshot),
+        )
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/cluster", get(cluster::get_cluster))
         .route_layer(admit(Role::Client, &admission.session_requests))

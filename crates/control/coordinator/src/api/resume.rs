@@ -49,6 +49,13 @@ pub(super) struct ResumeRequest {
     may_defer_drain: bool,
 }
 
+impl ResumeRequest {
+    /// Returns a request that undoes no eviction after the first `eviction_count`.
+    pub(super) fn with_eviction_count(eviction_count: Attempt) -> Self {
+        Self { eviction_count: Some(eviction_count), ..Self::default() }
+    }
+}
+
 pub(super) enum ResumeError {
     /// The session has this eviction count, which exceeds the request's.
     LaterEviction(Attempt),

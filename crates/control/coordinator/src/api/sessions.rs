@@ -1,5 +1,6 @@
 //! Creating, reading, evicting, checkpointing and deleting sessions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,13 @@ use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
     DeadReason, Generation, NewSession, Outcome, Refusal, Session, SessionCommand, SessionId,
-    SessionSpec, SessionState,
+    SessionSpec, SessionState, SnapshotId,
 };
 use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
+use serde::de::DeserializeOwned;
 
 use super::admission::{begin_wait, reserve_wait};
 use super::checkpoint::wait_for_checkpoint;
@@ -49,6 +51,7 @@ pub(super) async fn create_session(
     let api::CreateSession {
         id,
         template,
+        snapshot,
         memory_bytes,
         disk_bytes,
         metadata,
@@ -56,12 +59,7 @@ pub(super) async fn create_session(
         network,
     } = request;
     let metadata = metadata.unwrap_or_default();
-    let metadata_bytes = SessionSpec::count_metadata_bytes(&metadata);
-    if metadata_bytes > MAX_METADATA_BYTES {
-        return Err(ErrorCode::TooLarge.with_message(format_args!(
-            "metadata has {metadata_bytes} bytes, and the limit is {MAX_METADATA_BYTES}"
-        )));
-    }
+    check_metadata_size(&metadata)?;
     if let Err(error) = check_listable_name(id.as_str())
         && read_recovered_state(&node).await?.get_session(&id).is_none()
     {
@@ -71,6 +69,7 @@ pub(super) async fn create_session(
     let request = NewSession {
         id: id.clone(),
         template,
+        snapshot,
         memory_bytes,
         disk_bytes,
         metadata,
@@ -96,7 +95,11 @@ pub(super) async fn create_session(
     })?;
     let is_creating = accepted.is_new
         || (existing.is_none()
-            && node.read(|state| state.get_session(&id).is_some_and(|it| it.saved().is_none())));
+            && node.read(|state| {
+                state
+                    .get_session(&id)
+                    .is_some_and(|it| it.saved_id() <= Some(SnapshotId::INHERITED))
+            }));
     let session = match existing {
         Some(session) => {
             // Only a VM that has served shows that the create is archived.
@@ -116,6 +119,16 @@ pub(super) async fn create_session(
         )));
     }
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
+}
+
+pub(super) fn check_metadata_size(metadata: &BTreeMap<String, String>) -> Result<(), ApiError> {
+    let metadata_bytes = SessionSpec::count_metadata_bytes(metadata);
+    if metadata_bytes > MAX_METADATA_BYTES {
+        return Err(ErrorCode::TooLarge.with_message(format_args!(
+            "metadata has {metadata_bytes} bytes, and the limit is {MAX_METADATA_BYTES}"
+        )));
+    }
+    Ok(())
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
@@ -162,26 +175,31 @@ pub(super) async fn list_sessions(
     State(node): State<Arc<Node>>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<api::SessionList>, ApiError> {
-    let query = parse_list_query(&query.unwrap_or_default())?;
-    let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
-            "limit is {limit}, but must be between 1 and {MAX_PAGE_SIZE}"
-        )));
-    }
+    let query: api::ListSessions = parse_list_query(&query.unwrap_or_default())?;
+    let limit = resolve_page_size(query.limit)?;
     let state = read_recovered_state(&node).await?;
     let mut matches = state.list_sessions(query.state, query.host.as_ref(), query.cursor.as_ref());
     let sessions: Vec<_> = matches
         .by_ref()
-        .take(limit as usize)
+        .take(limit)
         .map(|session| describe_session(&node, &state, &session))
         .collect::<Result<_, _>>()?;
     let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
     Ok(Json(api::SessionList { sessions, next_cursor }))
 }
 
+pub(super) fn resolve_page_size(limit: Option<u32>) -> Result<usize, ApiError> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+            "limit is {limit}, but must be between 1 and {MAX_PAGE_SIZE}"
+        )));
+    }
+    Ok(limit as usize)
+}
+
 /// Parses the query of a listing, in which an empty value is the same as an absent one.
-fn parse_list_query(query: &str) -> Result<api::ListSessions, ApiError> {
+pub(super) fn parse_list_query<T: DeserializeOwned>(query: &str) -> Result<T, ApiError> {
     let pairs: Vec<_> = query.split('&').filter(|pair| !pair.ends_with('=')).collect();
     serde_urlencoded::from_str(&pairs.join("&")).map_err(|error| {
         ErrorCode::InvalidRequest.with_message(format_args!("invalid query {query:?}: {error}"))

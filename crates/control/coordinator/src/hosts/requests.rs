@@ -10,7 +10,7 @@ use sandplane_lifecycle::{
     ClusterState, Command, DeadReason, HostCommand, LogIndex, Refusal, SessionId, VmReport,
 };
 use sandplane_protocol::host_stream::{
-    HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
+    DeletedSessions, HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
 };
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -156,7 +156,7 @@ async fn commit_for_host(
 fn find_deleted_sessions(
     node: &Node,
     mut sessions: Vec<SessionId>,
-) -> Result<Vec<SessionId>, ApiError> {
+) -> Result<DeletedSessions, ApiError> {
     if sessions.len() > MAX_QUERIED_SESSIONS {
         return Err(ErrorCode::TooLarge.with_message(format_args!(
             "sessions has {} items, and the limit is {MAX_QUERIED_SESSIONS}",
@@ -171,5 +171,6 @@ fn find_deleted_sessions(
     sessions.retain(|id| {
         state.get_session(id).is_none_or(|it| it.dead_reason() == Some(DeadReason::Deleted))
     });
-    Ok(sessions)
+    let (lenders, unneeded) = sessions.into_iter().partition(|id| state.is_lender(id));
+    Ok(DeletedSessions { unneeded, lenders })
 }

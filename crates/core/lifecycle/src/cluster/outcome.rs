@@ -4,7 +4,7 @@ use sandplane_encoding::Numbered;
 
 use crate::{
     Attempt, DeadReason, Epoch, Generation, HostId, Incarnation, LogIndex, ResumeStage,
-    SessionEvent, SessionId, SessionState, TemplateName, VmId, VmPlatform,
+    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, VmId, VmPlatform,
 };
 
 /// The result of a command.
@@ -169,6 +169,18 @@ pub enum Refusal {
     )]
     #[tag(203)]
     UploadAbandoned(TemplateName),
+    /// No such named snapshot.
+    #[error("snapshot {0} does not exist")]
+    #[tag(204)]
+    UnknownSnapshot(SnapshotName),
+    /// The snapshot name is taken.
+    #[error("snapshot {0} already exists; delete it or choose another name")]
+    #[tag(205)]
+    SnapshotExists(SnapshotName),
+    /// The request repeats the creation of a snapshot that is gone.
+    #[error("this request has created snapshot {0} before, and that has been deleted")]
+    #[tag(206)]
+    SnapshotDeleted(SnapshotName),
     /// A rollback could destroy the VM that holds the only intact copy of saved pages.
     #[error("the saved snapshot may be damaged, so a rollback must wait for its verification")]
     #[tag(401)]

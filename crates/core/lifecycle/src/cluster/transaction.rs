@@ -64,6 +64,7 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn store_session(&mut self, mut session: Session) {
         self.state.erase_obsolete_metadata(&mut session);
+        session.release_unused_source();
         self.state.apply_record_hint(&mut session);
         let previous = self.state.get_record(&session.id);
         if previous.as_deref() == Some(&session) {
@@ -74,6 +75,7 @@ impl<'a> Transaction<'a> {
         }
         self.add_archive_waits(previous.as_deref(), &mut session);
         self.state.update_indexes(previous.as_deref(), &session);
+        self.update_children(previous.as_deref(), &session);
         self.record_transition(previous.as_deref(), &session);
         self.state.rebalancing_budget = self.rebalancing_budget.get();
         let movable_vm = session.get_movable_vm();

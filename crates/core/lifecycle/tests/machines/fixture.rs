@@ -20,6 +20,7 @@ pub(crate) fn create_request(id: &str) -> NewSession {
         network: Default::default(),
         id: parse_name(id),
         template: None,
+        snapshot: None,
         memory_bytes: None,
         disk_bytes: None,
         metadata: BTreeMap::new(),

@@ -1,6 +1,7 @@
 //! Tests of the pure state machines. The simulator tests them together, under faults.
 
 mod bad_input;
+mod catalog;
 mod checkpoints;
 mod encoding;
 mod fixture;

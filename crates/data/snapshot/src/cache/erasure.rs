@@ -1,11 +1,33 @@
 //! Removing the files of deleted sessions and of other clusters.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use sandplane_lifecycle::{ClusterId, SessionId};
 
 use super::ObjectCache;
-use super::names::{format_cluster_hash, format_session_prefix, parse_file_owner};
+use super::names::{
+    format_cache_file_name, format_cluster_hash, format_session_prefix, parse_file_owner,
+};
+use crate::store::requests::Operation;
+use crate::{SnapshotEngine, StallError};
+
+impl SnapshotEngine {
+    /// Removes the cached objects of `session` that collection has deleted from the store. A pinned one
+    /// stays, because the store may have lost it instead.
+    pub async fn remove_collected_cache_files(
+        &self,
+        session: &SessionId,
+    ) -> Result<(), StallError> {
+        let Some(cache) = &self.shared.cache else { return Ok(()) };
+        let prefix = self.shared.keys.format_session_prefix(session);
+        let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
+        let kept_names: BTreeSet<_> =
+            lengths.keys().map(|key| format_cache_file_name(key)).collect();
+        cache.start_removal(&prefix, |name| !kept_names.contains(name));
+        Ok(())
+    }
+}
 
 impl ObjectCache {
     /// Returns the session whose data the cache file `name` holds, if any.

@@ -28,7 +28,11 @@ impl ObjectCache {
         });
     }
 
-    fn start_removal(self: &Arc<Self>, owner_key: &str, is_removed: impl Fn(&str) -> bool) {
+    pub(super) fn start_removal(
+        self: &Arc<Self>,
+        owner_key: &str,
+        is_removed: impl Fn(&str) -> bool,
+    ) {
         let is_removed = |name: &str, is_pinned: bool| !is_pinned && is_removed(name);
         let names = self.index.lock().remove_entries(&format_owner_prefix(owner_key), is_removed);
         if !names.is_empty() {

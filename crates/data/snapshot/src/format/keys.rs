@@ -95,6 +95,10 @@ impl KeySpace {
         format!("{}/write-probe", self.format_root(self.cluster.as_str()))
     }
 
+    pub(crate) fn format_lender_key(&self, session: &SessionId) -> String {
+        format!("{}/lenders/{session}@", self.format_root(session.as_str()))
+    }
+
     pub(crate) fn format_tombstone_key(&self, session: &SessionId) -> String {
         format!("{}/tombstones/{session}", self.format_root(session.as_str()))
     }

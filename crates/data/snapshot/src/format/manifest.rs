@@ -3,13 +3,15 @@
 //! A page comes from the pack in which it is live. Otherwise it is zero if it is in `zero_pages`,
 //! and else it is the template's page.
 
+use std::collections::BTreeMap;
 use std::ops::BitOr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
-    ManifestDigest, PackLocation, SessionLineage, SnapshotId, SnapshotOrigin, SnapshotRef,
+    ManifestDigest, PackLocation, SessionId, SessionLineage, SnapshotId, SnapshotOrigin,
+    SnapshotRef,
 };
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Device, Geometry};
@@ -25,12 +27,20 @@ pub(crate) const MAGIC: &[u8; 4] = b"SPMF";
 const HISTORY_VERSION: u8 = 3;
 /// The version that appends a [`SessionLineage`] to the history.
 const LINEAGE_VERSION: u8 = 4;
+/// The version that makes the lineage optional, and appends the [`PackOwners`].
+const OWNER_VERSION: u8 = 5;
 pub(crate) const MAX_WORKING_SET_PACKS: usize = ManifestDigest::MAX_WORKING_SET_PACKS;
+
+/// Each other session that owns packs of a manifest, with the indexes of those packs.
+type PackOwners = BTreeMap<SessionId, Vec<u32>>;
 
 /// A pack from which a snapshot takes at least one page.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PackEntry {
-    /// The capture of the same session that wrote the pack. `None` in a template's manifest.
+    /// The session that wrote the pack, if that is not the manifest's. Encoded in [`PackOwners`].
+    #[serde(skip)]
+    pub(crate) owner: Option<SessionId>,
+    /// The owner's capture that wrote the pack. `None` in a template's manifest.
     pub(crate) writer: Option<SnapshotId>,
     pub(crate) pack: Arc<Pack>,
     /// The pack's pages that are not part of the snapshot. The others are live.
@@ -54,7 +64,7 @@ pub(crate) struct Manifest {
     /// Encoded after the other fields. Empty in a manifest of version 2.
     #[serde(skip)]
     pub(crate) history: AccessHistory,
-    /// Encoded last. A manifest without one, such as a template's, has version 3 or 2.
+    /// Encoded after the history. A template's manifest has none.
     #[serde(skip)]
     pub(crate) lineage: Option<SessionLineage>,
 }
@@ -65,19 +75,30 @@ impl PackEntry {
     }
 
     /// Returns the pack's writer, given the origin of the manifest that holds this entry.
-    pub(crate) fn resolve_writer(&self, owner: &SnapshotOrigin) -> SnapshotOrigin {
-        match (owner, self.writer) {
-            (SnapshotOrigin::Session { session, .. }, Some(id)) => {
-                SnapshotOrigin::Session { session: session.clone(), id }
-            }
-            _ => owner.clone(),
+    pub(crate) fn resolve_writer(&self, origin: &SnapshotOrigin) -> SnapshotOrigin {
+        match (origin, self.writer) {
+            (SnapshotOrigin::Session { session, .. }, Some(id)) => SnapshotOrigin::Session {
+                session: self.owner.as_ref().unwrap_or(session).clone(),
+                id,
+            },
+            _ => origin.clone(),
         }
     }
 }
 
 impl Manifest {
+    /// Uses the lowest version that can represent the manifest.
     pub(crate) fn encode(&self) -> Bytes {
+        let mut owners = PackOwners::new();
+        for (index, entry) in (0..).zip(&self.packs) {
+            if let Some(owner) = &entry.owner {
+                owners.entry(owner.clone()).or_default().push(index);
+            }
+        }
         Bytes::from(match &self.lineage {
+            lineage if !owners.is_empty() => {
+                encode_record(MAGIC, OWNER_VERSION, &(self, &self.history, lineage, owners))
+            }
             Some(lineage) => encode_record(MAGIC, LINEAGE_VERSION, &(self, &self.history, lineage)),
             None => encode_record(MAGIC, HISTORY_VERSION, &(self, &self.history)),
         })
@@ -101,7 +122,8 @@ impl Manifest {
             let (start, end) = (entry.pack.index_length, entry.pack.length().try_into().ok()?);
             Some(PackLocation { writer: entry.writer?, id: entry.pack.id, start, end })
         };
-        let entries = self.packs.iter().filter(|entry| entry.is_working_set);
+        let entries =
+            self.packs.iter().filter(|entry| entry.is_working_set && entry.owner.is_none());
         ManifestDigest {
             length: data.len() as u64,
             hash: blake3::hash(data).into(),
@@ -110,17 +132,38 @@ impl Manifest {
     }
 
     pub(crate) fn decode(data: &[u8]) -> Result<Self, FormatError> {
-        let (version, body) = split_header(MAGIC, LINEAGE_VERSION, data)?;
+        let (version, body) = split_header(MAGIC, OWNER_VERSION, data)?;
         let (mut manifest, mut rest) = decode_value::<Self>(body)?;
         if version >= HISTORY_VERSION {
             (manifest.history, rest) = decode_value(rest)?;
         }
-        if version >= LINEAGE_VERSION {
-            (manifest.lineage, rest) = decode_value(rest).map(|(it, rest)| (Some(it), rest))?;
+        if version == LINEAGE_VERSION {
+            (manifest.lineage, rest) =
+                decode_value(rest).map(|(lineage, rest)| (Some(lineage), rest))?;
+        }
+        if version >= OWNER_VERSION {
+            let owners;
+            ((manifest.lineage, owners), rest) = decode_value(rest)?;
+            manifest.assign_owners(owners)?;
         }
         ensure!(rest.is_empty(), "{} bytes follow the manifest", rest.len());
         manifest.validate()?;
         Ok(manifest)
+    }
+
+    fn assign_owners(&mut self, owners: PackOwners) -> Result<(), FormatError> {
+        for (owner, indexes) in owners {
+            for index in indexes {
+                let entry = self.packs.get_mut(index as usize);
+                ensure!(
+                    entry.is_some_and(|entry| {
+                        entry.writer.is_some() && entry.owner.replace(owner.clone()).is_none()
+                    }),
+                    "pack {index} of session {owner} is missing, has no writer or has two owners"
+                );
+            }
+        }
+        Ok(())
     }
 
     fn validate(&self) -> Result<(), FormatError> {

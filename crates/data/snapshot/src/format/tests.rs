@@ -41,6 +41,7 @@ fn create_sample_pack() -> (Pack, Bytes) {
 
 fn create_manifest() -> Manifest {
     let create_entry = |(pack, _): (Pack, Bytes), obsolete: &[u32]| PackEntry {
+        owner: None,
         writer: Some(WRITER),
         pack: Arc::new(pack),
         obsolete_pages: obsolete.iter().collect(),
@@ -150,8 +151,34 @@ fn mutated_packs_never_decode_to_wrong_pages() {
 
 #[test]
 fn mutated_manifests_are_rejected_or_consistent() {
-    let original = create_manifest().encode();
-    assert_eq!(Manifest::decode(&original), Ok(create_manifest()));
+    let mut fork_manifest = create_manifest();
+    fork_manifest.packs[1].owner = Some("parent".parse().unwrap());
+    [create_manifest(), fork_manifest].into_iter().for_each(check_mutations);
+}
+
+#[test]
+fn only_a_manifest_with_packs_of_another_session_has_version_5() {
+    let mut manifest = create_manifest();
+    assert_eq!(manifest.encode()[4], 4);
+    assert_eq!(manifest.create_digest(b"").working_set.len(), 1);
+    manifest.packs[1].owner = Some("parent".parse().unwrap());
+    assert_eq!(manifest.encode()[4], 5);
+    assert_eq!(manifest.create_digest(b"").working_set, [], "a digest names no owner");
+    let origin = SnapshotOrigin::Session { session: "child".parse().unwrap(), id: WRITER };
+    let packs = Manifest::decode(&manifest.encode()).unwrap().packs;
+    let writers: Vec<_> = packs.iter().map(|entry| entry.resolve_writer(&origin)).collect();
+    assert_eq!(
+        writers,
+        [origin, SnapshotOrigin::Session { session: "parent".parse().unwrap(), id: WRITER }]
+    );
+
+    manifest.packs[1].writer = None;
+    assert!(Manifest::decode(&manifest.encode()).unwrap_err().0.contains("has no writer"));
+}
+
+fn check_mutations(manifest: Manifest) {
+    let original = manifest.encode();
+    assert_eq!(Manifest::decode(&original), Ok(manifest));
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     let mut accepted_count = 0;
     for _ in 0..scale_count(100_000) {

@@ -31,7 +31,7 @@ pub(crate) struct Template {
 /// Where the non-zero pages of a snapshot are stored.
 pub struct PageSource {
     pub(super) snapshot: SnapshotRef,
-    /// The session's own packs, the most recently written first.
+    /// The manifest's packs. Those of one session are ordered by the most recently written.
     pub(crate) own_packs: Vec<PackPages>,
     pub(super) own_pages: RoaringBitmap,
     pub(super) template: Option<Arc<Template>>,

@@ -1,5 +1,6 @@
 //! Reads of manifests, pack indexes and pages.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,6 @@ use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::CpuWork;
 use sandplane_vm::Geometry;
 
-use crate::RestoreError;
 use crate::format::manifest::{Manifest, PackEntry};
 use crate::format::pack::{FrameRead, Pack};
 use crate::format::{FormatError, MAX_MANIFEST_BYTES, ensure};
@@ -16,6 +16,7 @@ use crate::io::Reservation;
 use crate::read::ReadTarget;
 use crate::store::page_hashes::{HashSlot, create_page_decoder};
 use crate::store::requests::Operation;
+use crate::{RestoreError, StallError};
 
 /// Unneeded frames between two needed ones are read too, up to this many times `frame_bytes`.
 const MAX_GAP_FRAMES: u64 = 16;
@@ -62,8 +63,9 @@ impl PackPages {
         self.pack.length() * self.pages.len() / self.pack.layout.pages.len()
     }
 
-    /// Returns the manifest entry in which exactly these pages are live.
-    pub(crate) fn to_entry(&self) -> PackEntry {
+    /// Returns the entry of `origin`'s manifest in which exactly these pages are live.
+    pub(crate) fn to_entry(&self, origin: &SnapshotOrigin) -> PackEntry {
+        let owner = self.writer.get_session().filter(|owner| Some(*owner) != origin.get_session());
         let writer = match self.writer {
             SnapshotOrigin::Session { id, .. } => Some(id),
             SnapshotOrigin::Template { .. } => None,
@@ -71,6 +73,7 @@ impl PackPages {
         let mut obsolete_pages = &self.pack.layout.pages - &self.pages;
         obsolete_pages.optimize();
         PackEntry {
+            owner: owner.cloned(),
             writer,
             pack: self.pack.clone(),
             obsolete_pages,
@@ -82,6 +85,18 @@ impl PackPages {
 impl Operation<'_> {
     pub(crate) fn format_pack_key(&self, source: &PackPages) -> String {
         self.engine.keys.format_pack_key(&source.writer, &source.pack.id)
+    }
+
+    /// Returns the length of each object of the sessions or templates of `writers`, by key.
+    pub(crate) async fn list_owner_objects(
+        &self,
+        writers: impl Iterator<Item = &SnapshotOrigin>,
+    ) -> Result<BTreeMap<String, u64>, StallError> {
+        let prefixes: BTreeSet<_> =
+            writers.map(|writer| self.engine.keys.format_owner_prefix(writer)).collect();
+        let jobs =
+            prefixes.into_iter().map(|prefix| async move { self.list_objects(&prefix).await });
+        Ok(self.run_concurrently(jobs).await?.into_iter().flatten().collect())
     }
 
     /// Reads a manifest, and checks that it fits `geometry` if that is given.

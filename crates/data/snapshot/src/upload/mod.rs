@@ -162,20 +162,16 @@ impl SnapshotEngine {
     }
 }
 
-/// Checks that the snapshot would refer only to its own session and to a template.
+/// Checks that the snapshot would refer only to sessions and to a template.
 fn validate_lineage(request: &UploadRequest) -> Result<(), &'static str> {
-    use SnapshotOrigin::{Session, Template};
     if request.template.as_ref().is_some_and(|template| template.snapshot_id().is_some()) {
         return Err("template is a session's snapshot");
     }
-    let parent = request.parent.as_ref().or(request.template.as_ref());
-    match (&request.origin, parent.map(|parent| &parent.origin)) {
-        (Template { .. }, Some(_)) => Err("a template cannot have a parent or a template"),
-        (Session { session, .. }, Some(Session { session: other, .. })) if session != other => {
-            Err("parent belongs to another session")
-        }
-        _ => Ok(()),
+    let has_parent = request.parent.is_some() || request.template.is_some();
+    if has_parent && request.origin.get_session().is_none() {
+        return Err("a template cannot have a parent or a template");
     }
+    Ok(())
 }
 
 impl Upload<'_> {
@@ -253,7 +249,7 @@ impl Upload<'_> {
             working_set: prediction.working_set,
             history: prediction.history,
             lineage: self.lineage.clone(),
-            packs: packs.iter().map(PackPages::to_entry).collect(),
+            packs: packs.iter().map(|pack| pack.to_entry(&self.request.origin)).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };
         // The marker precedes the listing, which could otherwise be that of another volume.
@@ -331,8 +327,8 @@ impl Upload<'_> {
         packs: &[PackPages],
     ) -> Result<(), AttemptError> {
         let keys = &self.operation.engine.keys;
-        let prefix = keys.format_owner_prefix(&snapshot.origin);
-        let lengths = self.operation.list_objects(&prefix).await?;
+        let writers = packs.iter().map(|source| &source.writer).chain([&snapshot.origin]);
+        let lengths = self.operation.list_owner_objects(writers).await?;
         let is_stored = |key: &str, length| lengths.get(key).is_some_and(|it| *it >= length);
         let report_loss = |key: &str| {
             record_coverage("snapshot_acknowledged_object_lost");
@@ -362,8 +358,12 @@ impl Upload<'_> {
     /// than the saved snapshot. Collection never deletes the objects of such a writer.
     fn is_unrecorded(&self, writer: &SnapshotOrigin) -> bool {
         match (writer, &self.request.origin) {
-            (SnapshotOrigin::Session { id, .. }, SnapshotOrigin::Session { id: own_id, .. }) => {
-                let saved_id = self.request.parent.as_ref().and_then(SnapshotRef::snapshot_id);
+            (
+                SnapshotOrigin::Session { session: owner, id },
+                SnapshotOrigin::Session { session, id: own_id },
+            ) if owner == session => {
+                let saved_id =
+                    self.request.parent.as_ref().and_then(|saved| saved.get_id_in(session));
                 id == own_id || (id.vm == own_id.vm && Some(*id) > saved_id && id < own_id)
             }
             (writer, own) => writer == own,

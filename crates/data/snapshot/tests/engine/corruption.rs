@@ -232,7 +232,7 @@ fn later_format_version_is_incompatible_and_not_corrupt() {
     run_test(0, async |fixture| {
         let mut snapshot = fixture.save_session(&mut Session::new("alice"), true).await;
         let key = fixture.store.find_keys("alice", ".manifest").remove(0);
-        let data = Bytes::from_static(b"SPMF\x05 unknown fields");
+        let data = Bytes::from_static(b"SPMF\x06 unknown fields");
         let hash: [u8; 32] = blake3::hash(&data).into();
         let key =
             key.replace(&hex::encode(&snapshot.manifest.hash[..16]), &hex::encode(&hash[..16]));
@@ -240,7 +240,7 @@ fn later_format_version_is_incompatible_and_not_corrupt() {
         fixture.store.objects.lock().insert(key, data);
         let result = fixture.engine.verify(&snapshot).await;
         let Err(RestoreError::Incompatible(message)) = result else { panic!("{result:?}") };
-        assert!(message.contains("format version is 5"), "{message}");
+        assert!(message.contains("format version is 6"), "{message}");
     });
 }
 

@@ -7,6 +7,7 @@ mod cache;
 mod corruption;
 mod discovery;
 mod fixture;
+mod forks;
 mod generations;
 mod images;
 mod lazy;

@@ -182,7 +182,6 @@ fn inconsistent_requests_are_refused() {
         Arc::get_mut(&mut oversized_capture).unwrap().info.pages[1].insert(DEVICE_PAGES);
         let template_request = create_template_request(valid.capture.clone());
         let cases = [
-            (UploadRequest { parent: foreign.clone(), ..valid.clone() }, "another session"),
             (UploadRequest { template: foreign.clone(), ..valid.clone() }, "a session's snapshot"),
             (UploadRequest { parent: foreign, ..template_request }, "cannot have a parent"),
             (UploadRequest { capture: oversized_capture, ..valid }, "Disk has no page 1024"),

@@ -1,6 +1,6 @@
 //! `sandplane fleet verify`. Snapshot bytes go from the store to this process.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -9,9 +9,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use sandplane_client::Client;
 use sandplane_coordinator::decode_backup;
-use sandplane_lifecycle::{
-    ClusterState, Host, HostState, Session, SessionId, SnapshotOrigin, SnapshotRef,
-};
+use sandplane_lifecycle::{ClusterState, Host, HostState, Session, SnapshotRef};
 use sandplane_protocol::api::Vm;
 use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, RestoreError, SnapshotEngine};
@@ -111,8 +109,24 @@ async fn fetch_state(client: &Client) -> anyhow::Result<ClusterState> {
     decode_backup(&client.export_backup().await?).context("cannot decode the coordinators' state")
 }
 
-fn get_saved_snapshot(state: &ClusterState, id: &SessionId) -> Option<SnapshotRef> {
-    Some(state.get_session(id)?.saved()?.snapshot.clone())
+/// Returns each saved snapshot once, with the sessions, named snapshots and templates that have it.
+fn list_snapshots(state: &ClusterState) -> BTreeMap<SnapshotRef, Vec<String>> {
+    let mut subjects = BTreeMap::<_, Vec<_>>::new();
+    let mut add_subject = |snapshot: &SnapshotRef, subject| {
+        subjects.entry(snapshot.clone()).or_default().push(subject);
+    };
+    for template in state.templates() {
+        add_subject(&template.snapshot, format!("template {}", template.name));
+    }
+    for named in state.list_snapshots(None) {
+        add_subject(named.get_snapshot(), format!("snapshot {}", named.get_name()));
+    }
+    for session in state.list_sessions(None, None, None) {
+        if let Some(saved) = session.saved() {
+            add_subject(&saved.snapshot, format!("session {}", session.id()));
+        }
+    }
+    subjects
 }
 
 impl Report {
@@ -158,26 +172,23 @@ impl Report {
         state: &ClusterState,
         concurrency: usize,
     ) -> anyhow::Result<()> {
-        let mut pending: Vec<_> = state.templates().map(|it| it.snapshot.clone()).collect();
-        let sessions = state.list_sessions(None, None, None);
-        pending.extend(sessions.filter_map(|session| Some(session.saved()?.snapshot.clone())));
+        let mut subjects = list_snapshots(state);
+        let mut pending: Vec<_> = subjects.keys().cloned().collect();
         for _ in 0..MAX_ROUND_COUNT {
             let (failures, result) =
                 self.read_snapshots(engine, pending.split_off(0), concurrency).await;
             if failures.is_empty() {
                 return result;
             }
-            let state = fetch_state(client).await?;
+            let current_subjects = list_snapshots(&fetch_state(client).await?);
+            let earlier_subjects = std::mem::replace(&mut subjects, current_subjects);
+            let mut changed_subjects = BTreeSet::new();
             for (snapshot, error) in failures {
-                let current = match &snapshot.origin {
-                    SnapshotOrigin::Session { session, .. } => get_saved_snapshot(&state, session),
-                    SnapshotOrigin::Template { .. } => Some(snapshot.clone()),
-                };
-                if current.as_ref() != Some(&snapshot) {
+                changed_subjects.extend(&earlier_subjects[&snapshot]);
+                let Some(current_subjects) = subjects.get(&snapshot) else {
                     self.replaced_snapshot_count += 1;
-                    pending.extend(current);
                     continue;
-                }
+                };
                 let kind = match error {
                     RestoreError::Corrupt(_) => {
                         self.corrupt_snapshots.insert(snapshot.clone());
@@ -185,13 +196,20 @@ impl Report {
                     }
                     _ => FindingKind::SnapshotUnchecked,
                 };
-                self.add_finding(kind, describe_owner(&snapshot), error);
+                for subject in current_subjects {
+                    changed_subjects.remove(subject);
+                    self.add_finding(kind, subject.clone(), &error);
+                }
             }
+            let replacements = (subjects.iter()).filter(|(_, subjects)| {
+                subjects.iter().any(|name| changed_subjects.contains(name))
+            });
+            pending.extend(replacements.map(|(snapshot, _)| snapshot.clone()));
             result?;
         }
-        for snapshot in pending {
+        for subject in pending.iter().flat_map(|snapshot| &subjects[snapshot]) {
             let message = format!("{MAX_ROUND_COUNT} snapshots were replaced while they were read");
-            self.add_finding(FindingKind::SnapshotUnchecked, describe_owner(&snapshot), message);
+            self.add_finding(FindingKind::SnapshotUnchecked, subject.clone(), message);
         }
         Ok(())
     }
@@ -205,12 +223,14 @@ impl Report {
             client.report_template_damage(&template.name).await?;
         }
         // A later snapshot of the same session can inherit the damage.
-        let damaged_ids: BTreeSet<_> = corrupt_snapshots.iter().filter_map(get_owner).collect();
+        let damaged_ids: BTreeSet<_> =
+            corrupt_snapshots.iter().filter_map(|snapshot| snapshot.origin.get_session()).collect();
         let is_outdated = |session: &Arc<Session>| {
             let template = session.spec().template.as_ref();
             let has_damaged_template =
                 template.is_some_and(|template| corrupt_snapshots.contains(&template.snapshot));
-            let is_damaged = damaged_ids.contains(session.id());
+            let is_damaged = damaged_ids.contains(session.id())
+                || session.saved().is_some_and(|saved| corrupt_snapshots.contains(&saved.snapshot));
             match session.saved() {
                 Some(saved) if saved.is_corrupt() => !is_damaged && !has_damaged_template,
                 // Only a VM can rewrite a template's pages; a resume verifies the other sessions.
@@ -264,20 +284,6 @@ impl Report {
         bar.finish_and_clear();
         failures.sort_by(|(left, _), (right, _)| left.cmp(right));
         (failures, store_result)
-    }
-}
-
-fn get_owner(snapshot: &SnapshotRef) -> Option<&SessionId> {
-    match &snapshot.origin {
-        SnapshotOrigin::Session { session, .. } => Some(session),
-        SnapshotOrigin::Template { .. } => None,
-    }
-}
-
-fn describe_owner(snapshot: &SnapshotRef) -> String {
-    match &snapshot.origin {
-        SnapshotOrigin::Session { session, .. } => format!("session {session}"),
-        SnapshotOrigin::Template { name, .. } => format!("template {name}"),
     }
 }
 

@@ -52,6 +52,12 @@ impl Sandbox {
         }
     }
 
+    /// Returns the model of `session`, which began with this one's present contents.
+    pub(crate) fn derive_child(&self, session: Session) -> Self {
+        let (id, guest) = (session.id.clone(), self.client.open_guest(&session.id));
+        Self { id, guest, session, ..self.clone() }
+    }
+
     /// Continues on another client, such as that of a restarted cluster.
     pub(crate) fn set_client(&mut self, client: &Client) {
         (self.client, self.guest) = (client.clone(), client.open_guest(&self.id));

@@ -180,6 +180,7 @@ impl Preloader {
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(SessionCommand::Create(
             NewSession {
+                snapshot: None,
                 max_unsaved_age: None,
                 network: Default::default(),
                 id: id.clone(),

@@ -12,6 +12,7 @@ use sandplane_lifecycle::{
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
+use super::catalog::get_entry_parent;
 use super::hosts::HostChange;
 use super::restore::restore_snapshot;
 use super::resumes::check_late_duplicate;
@@ -61,7 +62,11 @@ impl Monitor {
                 | Command::Host(HostCommand::ConfirmLost(..))
         );
         let (host_command, rewrites) = (HostChange::new(&command), list_rewrites(&command));
+        let entry_parent = get_entry_parent(&command);
         let (outcome, effect) = committed.apply(term, index, command);
+        if let Some(parent) = entry_parent {
+            state.observe_entry(parent, &outcome);
+        }
         for (session, text) in described.into_iter().flatten() {
             let refusal = outcome.as_ref().err().map(|it| format!("; refused: {it}"));
             let text = format_args!("commits {index}: {text}{}", refusal.unwrap_or_default());
@@ -84,6 +89,7 @@ impl Monitor {
             undisturbed,
             expiry_deadline,
             damage,
+            catalog,
             ..
         } = state;
         if previous_state.recovery_phase().is_some_and(|phase| !phase.admits_reports()) {
@@ -123,6 +129,7 @@ impl Monitor {
             let change = Change { previous: previous.as_deref(), record };
             let load_truth = || self.load_initial_truth(preloaded, cluster, change.previous);
             let truth = sessions.entry(id.clone()).or_insert_with(load_truth);
+            catalog.observe_session(truth, record);
             if let Some(previous) = change.previous {
                 self.report_result(Some(id), truth.observe_acceptance(committed, previous, record));
             }

@@ -6,6 +6,7 @@
 //! session, so its cost does not depend on the size of the cluster.
 
 mod bindings;
+mod catalog;
 mod commands;
 mod hosts;
 mod integrity;
@@ -104,6 +105,7 @@ pub(crate) struct MonitorState {
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     /// By the number of the host.
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
+    catalog: catalog::CatalogTruth,
     releases: releases::Releases,
     served_bindings: bindings::ServedBindings,
     confirmed_policies: network::ConfirmedPolicies,

@@ -70,6 +70,7 @@ impl Monitor {
             let record = record.as_deref();
             self.report_result(session, check_page_source(truth, record, key));
             self.report_result(session, check_newest_capture(truth, record, key));
+            self.report_result(session, state.check_borrowers(id, key));
         }
     }
 }

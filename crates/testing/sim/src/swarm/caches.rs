@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sandplane_lifecycle::{DeadReason, SessionId};
-use sandplane_snapshot::ObjectCache;
+use sandplane_snapshot::{ObjectCache, format_cache_file_name};
 
+use crate::monitor::parse_session_key;
 use crate::{Cluster, Invariant, Node};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,7 +25,12 @@ pub(super) async fn wait_until_purged(cluster: &Cluster) {
             return;
         }
         for (number, id) in remaining {
-            if world.now() > *start_times.entry((number, id.clone())).or_insert(world.now()) + bound
+            let is_lender = cluster.read_committed_state(|state| state.is_lender(&id));
+            let start_time =
+                *start_times.entry((number, id.clone(), is_lender)).or_insert(world.now());
+            // A host lists a lender again after half of the time since it first did.
+            if world.now()
+                > start_time + bound + if is_lender { start_time / 2 } else { Duration::ZERO }
             {
                 let message = format!("host-{number} caches the deleted session after {bound:?}");
                 cluster.report_violation(Invariant::P4, "cached_data_leaked", Some(&id), message);
@@ -35,11 +41,23 @@ pub(super) async fn wait_until_purged(cluster: &Cluster) {
 }
 
 /// Returns each deleted session that has cache files and no VM on an enabled host, with that host.
+/// The file of an object that the store keeps for a fork does not count.
 fn list_purgeable_sessions(cluster: &Cluster) -> BTreeSet<(usize, SessionId)> {
     let (committed, vms) = (cluster.monitor().get_committed_state(), cluster.list_vms());
     let hosts = (1..=cluster.config().host_count).filter(|&it| cluster.is_enabled(Node::Host(it)));
+    let is_lent = |key: &&String| {
+        parse_session_key(key).is_some_and(|(owner, _)| committed.is_lender(&owner))
+    };
+    let lent_names: BTreeSet<_> = cluster
+        .store()
+        .list_keys()
+        .iter()
+        .filter(is_lent)
+        .map(|key| format_cache_file_name(key))
+        .collect();
     let list_cached_sessions = |number| {
-        let names = cluster.get_machine(Node::Host(number)).disk().list_file_names();
+        let mut names = cluster.get_machine(Node::Host(number)).disk().list_file_names();
+        names.retain(|name| !lent_names.contains(name));
         names
             .into_iter()
             .filter_map(move |name| Some((number, ObjectCache::parse_file_session(&name)?)))

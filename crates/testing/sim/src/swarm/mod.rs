@@ -8,6 +8,7 @@ mod caches;
 mod coverage;
 mod damage_allowance;
 mod drains;
+mod family;
 mod faults;
 mod network;
 mod restore;
@@ -24,6 +25,7 @@ use sandplane_runtime::Task;
 use sandplane_workload::{RandomLoad, RandomLoadConfig};
 
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
+use self::family::Family;
 use crate::{
     Cluster, ClusterConfig, ClusterSimulation, Fault, FaultKind, Node, RunOptions, RunReport,
     Violation, compute_settling_bound, inject_faults, shrink_faults,
@@ -48,6 +50,8 @@ pub struct Plan {
     pub duration: Duration,
     /// Whether host 1 has a VM of another cluster.
     pub has_foreign_vm: bool,
+    /// Whether further clients fork sessions and name snapshots.
+    pub has_family: bool,
     /// Whether an operator drains all hosts once the sessions have settled.
     pub drains_all_hosts: bool,
     /// The faults.
@@ -93,8 +97,9 @@ impl Plan {
         self.prepare_cluster(cluster).await;
         let _archive_check = cluster.operator_runtime().spawn(cluster.clone().watch_archive());
 
+        let family = Family::new(self, cluster);
         let clients = join(
-            join_all(self.spawn_clients(cluster, load)),
+            join(join_all(self.spawn_clients(cluster, load)), family.run(self.duration)),
             self.update_network_policies(cluster),
         );
         let settle = async {
@@ -102,18 +107,28 @@ impl Plan {
             self.settle_without_dead_nodes(cluster).await
         };
         let (_, healed_at) = join(clients, settle).await;
-        join(self.check_recovery(cluster, load, healed_at), caches::wait_until_purged(cluster))
-            .await;
+        join(
+            self.check_recovery(cluster, load, family, healed_at),
+            caches::wait_until_purged(cluster),
+        )
+        .await;
     }
 
     /// Runs the phases that follow the settling of all sessions.
-    async fn check_recovery(&self, cluster: &Cluster, load: &RandomLoad, healed_at: Duration) {
+    async fn check_recovery(
+        &self,
+        cluster: &Cluster,
+        load: &RandomLoad,
+        family: Family<'_>,
+        healed_at: Duration,
+    ) {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         let bound = self.compute_settling_bound();
         self.finish_drains(cluster, healed_at).await;
         cluster.repair_objects();
         self.wait_for_idle_guests(cluster).await;
         load.audit(&runtime, &cluster.create_client(runtime.clone()), bound).await;
+        family.audit(bound).await;
         if self.damages_objects() {
             // The snapshot of an active session stays corrupt until it is replaced or verified.
             cluster.require_completion("a verification", bound, cluster.verify_snapshots()).await;
@@ -176,7 +191,9 @@ impl Plan {
     /// Counts one upload and one restore of every session in use as pending.
     fn count_pending_bytes(&self) -> u64 {
         let size = self.load.size;
-        2 * self.load.session_count as u64 * (size.memory_bytes + size.disk_bytes)
+        let session_count =
+            self.load.session_count + usize::from(self.has_family) * family::MAX_LIVE_SESSIONS;
+        2 * session_count as u64 * (size.memory_bytes + size.disk_bytes)
     }
 
     fn compute_settling_bound(&self) -> Duration {

@@ -14,6 +14,7 @@ use sandplane_protocol::guest::Device;
 use sandplane_testpoint::record_coverage;
 use sandplane_workload::{RandomLoad, RandomLoadConfig, Recorder};
 
+use super::family::Family;
 use super::faults::generate_faults;
 use super::{Plan, STARTUP_TIMEOUT};
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
@@ -44,9 +45,11 @@ impl Plan {
 
             let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
             let bound = 2 * expiry + self.compute_settling_bound();
+            let family = Family::new(self, cluster);
             let result = async {
                 for round in 0..rng.random_range(1..=MAX_RESTORE_COUNT) {
-                    backups.extend(self.run_load(cluster, &operator, round, &mut rng).await);
+                    backups
+                        .extend(self.run_load(cluster, &operator, &family, round, &mut rng).await);
                     cluster.repair_objects();
                     self.delete_any_session(cluster, &operator, &mut rng).await;
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
@@ -57,6 +60,7 @@ impl Plan {
                     .wait_until(world.now() + bound, || check_rollback_admission(cluster))
                     .await?;
                 save_all_vms(cluster, &operator, bound).await?;
+                family.audit(bound).await;
                 resume_recovered_sessions(cluster, &operator).await;
                 save_all_vms(cluster, &operator, bound).await
             };
@@ -72,6 +76,7 @@ impl Plan {
         &self,
         cluster: &Cluster,
         operator: &Client,
+        family: &Family<'_>,
         round: u64,
         rng: &mut ChaCha8Rng,
     ) -> Option<Bytes> {
@@ -88,7 +93,7 @@ impl Plan {
             cluster.world().sleep(backup_delay).await;
             operator.export_backup().await.ok()
         });
-        let clients = join_all(plan.spawn_clients(cluster, &load));
+        let clients = join(join_all(plan.spawn_clients(cluster, &load)), family.run(plan.duration));
         let faults = inject_faults(cluster, &plan.faults, plan.duration);
         join3(export_backup, clients, faults).await.0.ok().flatten()
     }
@@ -96,7 +101,8 @@ impl Plan {
     /// In some runs, deletes a session directly before the replicas are lost.
     async fn delete_any_session(&self, cluster: &Cluster, operator: &Client, rng: &mut ChaCha8Rng) {
         let ids: Vec<_> = cluster.read_committed_state(|state| {
-            state.list_sessions(None, None, None).map(|session| session.id().clone()).collect()
+            let ids = state.list_sessions(None, None, None).map(|session| session.id().clone());
+            ids.filter(|id| !Family::is_member(id)).collect()
         });
         let Some(id) = ids.choose(rng).filter(|_| rng.random_bool(0.3)) else { return };
         let deletion = operator.delete_session(id, None);
@@ -196,6 +202,8 @@ async fn accept_rollbacks(
     let use_session = async |session: &Session| {
         let binding = accept_rollback(client, session).await.ok()?.binding?;
         record_coverage("rollback_accepted_early");
+        // A family's model would not know of this write.
+        let binding = Some(binding).filter(|_| !Family::is_member(&session.id))?;
         client.open_bound_guest(&binding).write(Device::Disk, 0, vec![7; 10].into()).await.ok()
     };
     join_all(sessions.iter().map(use_session)).await;

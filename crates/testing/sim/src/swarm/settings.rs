@@ -14,13 +14,15 @@ use sandplane_snapshot::{EngineConfig, UploadOrder};
 use sandplane_throttle::{ByteSize, Latency, StoreProfile};
 use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig};
 
-use super::Plan;
 use super::faults::generate_faults;
+use super::{Plan, family};
 use crate::{ClusterConfig, Node};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
 /// The stream of random numbers for a rolling upgrade.
 const UPGRADE_STREAM: u64 = 28_000;
+/// The stream of random numbers that decides whether sessions are forked.
+const FAMILY_STREAM: u64 = 35_000;
 /// Clock rate error in the runs that break the drift bound.
 const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
 
@@ -57,12 +59,15 @@ impl Plan {
         // The surviving hosts have room for every session, and for one rollback.
         let max_vms =
             load.session_count.div_ceil(host_count - dead_host_count) + rng.draw_one(&[1, 2, 16]);
-        cluster.capacity.max_vms = max_vms as u32;
+        let has_family = draw_family(seed);
+        cluster.capacity.max_vms =
+            (max_vms + usize::from(has_family) * family::MAX_VM_COUNT) as u32;
         cluster.guest_send_interval = seed.is_multiple_of(3).then_some(Duration::from_millis(200));
         let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
         Self {
             seed,
             load,
+            has_family,
             client_count: rng.random_range(1..=5),
             client_timeout: rng.draw_millis(500..=16_000),
             duration: FAULT_PHASE_DURATION,
@@ -151,6 +156,12 @@ fn generate_outdated_nodes(seed: u64, config: &ClusterConfig) -> Option<Vec<Node
     let outdated_replica = Node::Replica(rng.random_range(1..=config.replica_count));
     rng.random_bool(0.25)
         .then(|| nodes.filter(|&node| node == outdated_replica || rng.random_bool(0.2)).collect())
+}
+
+fn draw_family(seed: u64) -> bool {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(FAMILY_STREAM);
+    rng.random_bool(0.25)
 }
 
 fn generate_tuning(rng: &mut ChaCha8Rng) -> Tuning {

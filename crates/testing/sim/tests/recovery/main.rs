@@ -7,6 +7,7 @@ mod acceptances;
 mod archive;
 mod backups;
 mod bucket_moves;
+mod forks;
 mod former_buckets;
 mod integrity;
 mod inventories;

@@ -3,6 +3,7 @@
 //! Each collection lists objects, decides from committed state, and deletes only listed keys. So it is
 //! harmless if several replicas collect the same owner, or if a DELETE arrives late.
 
+mod loans;
 mod records;
 mod sessions;
 mod status;

@@ -1,12 +1,14 @@
-//! Collecting the objects that no snapshot or VM of their session can refer to.
+//! Collecting the objects that no snapshot or VM can refer to.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use rand::RngExt;
-use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
-use sandplane_snapshot::RestoreError;
+use sandplane_lifecycle::{
+    CatalogCommand, DeadReason, Retention, Session, SessionId, SessionState,
+};
+use sandplane_snapshot::{RestoreError, StoredObject};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{CollectionError, Collector, Target};
@@ -104,7 +106,8 @@ impl Collector<'_> {
     async fn collect_session(&self, id: &SessionId) -> Result<(), CollectionError> {
         let (node, engine) = (self.node, self.engine);
         let mut objects = engine.list_session_objects(id).await?;
-        let Some(session) = node.read(|state| state.get_session(id)) else { return Ok(()) };
+        let state = node.read(Clone::clone);
+        let Some(session) = state.get_session(id) else { return Ok(()) };
         let Some(retention) = session.retention() else { return Ok(()) };
         // This includes the objects that a root wrote, because a restarted upload abandons some.
         objects.retain(|object| retention.is_collectable(object.writer));
@@ -114,9 +117,27 @@ impl Collector<'_> {
                 objects.retain(|object| !references.contains(&object.key));
             }
         }
-        if objects.is_empty() {
-            return Ok(());
+        let entries = self.exclude_lent_objects(&state, &session, &mut objects).await?;
+        let counter_floor = state.get_counter_floor();
+        drop(state);
+        if !objects.is_empty() {
+            self.delete_objects(&session, &retention, objects).await?;
         }
+        if !entries.is_empty() {
+            record_coverage("loan_ended");
+            let lender = id.clone();
+            node.propose(CatalogCommand::EndLoans { lender, counter_floor, entries }).await??;
+        }
+        Ok(())
+    }
+
+    async fn delete_objects(
+        &self,
+        session: &Session,
+        retention: &Retention,
+        objects: Vec<StoredObject>,
+    ) -> Result<(), CollectionError> {
+        let (node, engine, id) = (self.node, self.engine, session.id());
         if !is_bug_planted("r16_collects_from_stale_state") {
             node.propose(retention.to_approval())
                 .await?

@@ -55,8 +55,10 @@ impl Command {
             Self::Session(SessionCommand::UpdateMaxUnsavedAge { .. }) => (true, false),
             // A VM may follow a policy that a recovery then loses, unless a client was told so.
             Self::Session(SessionCommand::UpdateNetworkPolicy { .. }) => (true, false),
-            // The reply to a create waits for its VM. The others begin or continue the archive.
+            // The reply to a create waits for its VM, and that to a fork once it has started the restores.
+            // The others begin or continue the archive.
             Self::Session(SessionCommand::Create(..))
+            | Self::Catalog(CatalogCommand::Fork(_))
             | Self::Initialize(_)
             | Self::UpgradeRules(_)
             | Self::Store(_)

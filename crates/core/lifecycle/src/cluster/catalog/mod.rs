@@ -1,15 +1,19 @@
-//! Templates.
+//! Templates, named snapshots and forks.
 
 pub(crate) mod abandoned_uploads;
 pub(crate) mod command;
+pub(crate) mod entries;
 mod fields;
+pub(crate) mod forks;
+pub(crate) mod loans;
+pub(crate) mod snapshots;
 pub(crate) mod template_damage;
 
 use std::sync::Arc;
 
 use sandplane_encoding::Numbered;
 
-pub(crate) use self::fields::ClusterFields;
+pub(crate) use self::fields::{ClusterFields, SessionFields};
 use super::session::transitions::validate_size;
 use super::transaction::Transaction;
 use crate::{Refusal, SnapshotRef, TemplateName, VmSize};

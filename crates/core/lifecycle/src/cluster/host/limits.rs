@@ -60,10 +60,10 @@ fn validate_origin(report: &VmReport, origin: &VmOrigin) -> Result<(), Refusal> 
             ManifestDigest::MAX_WORKING_SET_PACKS,
         )?;
         if let SnapshotOrigin::Session { session, .. } = &snapshot.origin
-            && (*session != report.session || Some(snapshot) == template)
+            && Some(snapshot) == template
         {
             return Err(Refusal::OutOfRange(format!(
-                "a snapshot of session {session} cannot be the template or base of VM {}",
+                "a snapshot of session {session} cannot be the template of VM {}",
                 report.vm
             )));
         }

@@ -9,7 +9,8 @@ use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
     Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, NetworkPolicy,
-    RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, TemplateName,
+    RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, SnapshotName,
+    TemplateName,
 };
 
 /// A command on sessions and their records.
@@ -215,6 +216,9 @@ pub struct NewSession {
     /// What its guest may reach.
     #[tag(20)]
     pub network: NetworkPolicy,
+    /// The named snapshot from which it starts, instead of `template`.
+    #[tag(30)]
+    pub snapshot: Option<SnapshotName>,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

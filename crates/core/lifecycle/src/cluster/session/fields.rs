@@ -7,7 +7,7 @@ use sandplane_encoding::Numbered;
 
 use super::drain::DeferredDrain;
 use super::network::SessionNetwork;
-use crate::cluster::{archive, integrity, placement, recovery};
+use crate::cluster::{archive, catalog, integrity, placement, recovery};
 use crate::{CallId, ExitReason, Generation, Incarnation, Session};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -45,6 +45,8 @@ pub(crate) struct SessionExtension {
     pub(crate) max_unsaved_age_generation: Generation,
     #[tag(20)]
     pub(crate) network: SessionNetwork,
+    #[tag(30)]
+    pub(crate) catalog: catalog::SessionFields,
 }
 
 /// What hosts reported about the latest activated VM.

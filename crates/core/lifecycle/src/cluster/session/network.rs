@@ -50,7 +50,7 @@ impl Session {
     }
 
     /// Sets the policy of a create. After a failed create, this voids the duplicates of its updates.
-    pub(super) fn set_initial_policy(&mut self, policy: NetworkPolicy) {
+    pub(crate) fn set_initial_policy(&mut self, policy: NetworkPolicy) {
         let generation = match self.network().generation {
             Generation(0) => Generation(0),
             generation => generation.next(),

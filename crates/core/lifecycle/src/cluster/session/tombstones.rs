@@ -49,7 +49,7 @@ impl Host {
 
 impl ClusterState {
     /// Returns whether `session` is deleted or was never created, and only lost hosts may have a VM
-    /// of it.
+    /// of it, and nothing else needs its objects.
     pub fn is_record_removable(&self, session: &Session) -> bool {
         let is_version4 = self.rules_version >= RulesVersion::Version4;
         let is_lost = |placement: &Placement| {
@@ -58,6 +58,7 @@ impl ClusterState {
         (session.deleted_at_epoch.is_some() || (is_version4 && !session.exists()))
             && session.placements().all(|placement| is_version4 && is_lost(placement))
             && !session.has_epoch_alarm()
+            && !self.is_lender(&session.id)
     }
 
     /// Returns each record for which [`Self::is_record_removable`] holds.
@@ -75,6 +76,11 @@ impl ClusterState {
     /// Returns whether the record of any session may have been removed.
     pub fn has_removed_records(&self) -> bool {
         self.removals.last_index.is_some()
+    }
+
+    /// Returns the log index of the latest removal.
+    pub fn get_removal_index(&self) -> Option<LogIndex> {
+        self.removals.last_index
     }
 
     /// Returns the log index of the latest removal if `id` may be that of a removed record.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_testpoint::is_bug_planted;
 
 use super::{Contact, Eviction};
+use crate::cluster::catalog::snapshots::derive_spec;
 use crate::cluster::transaction::Transaction;
 use crate::{
     Attempt, ClusterState, Epoch, Generation, LogIndex, NewSession, Refusal, RulesVersion, Session,
@@ -28,30 +29,18 @@ impl Transaction<'_> {
         let max_unsaved_age = request.max_unsaved_age;
         let policy = request.network.clone();
         let candidates = std::mem::take(&mut request.candidates);
+        let snapshot = request.snapshot.clone();
         let spec = self.state.resolve_spec(request)?;
-        let mut session = match record {
-            Some(existing) if existing.exists() => {
-                if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
-                    return Err(Refusal::SessionExists(id));
-                }
-                self.accepted.is_new = false;
-                return Ok(());
+        if let Some(existing) = record.filter(Session::exists) {
+            if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
+                return Err(Refusal::SessionExists(id));
             }
-            Some(mut failed) => {
-                if self.state.rules_version >= RulesVersion::Version4 {
-                    failed.reset_idle_timeout();
-                }
-                Session { spec: Arc::new(spec), ..failed }
-            }
-            None => Session::new(
-                id,
-                spec,
-                self.state.counter_floor.max(self.state.removals.max_epoch.0),
-            ),
-        };
-        if self.state.rules_version >= RulesVersion::Version4 {
-            // The lost cluster of a restore may have had a session with this id.
-            session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
+            self.accepted.is_new = false;
+            return Ok(());
+        }
+        let mut session = self.create_record(id, Arc::new(spec));
+        if let Some(name) = &snapshot {
+            session.inherit(&self.state.require_snapshot(name)?.inheritance, self.index());
         }
         session.set_max_unsaved_age(max_unsaved_age)?;
         session.set_initial_policy(policy);
@@ -59,6 +48,28 @@ impl Transaction<'_> {
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);
         Ok(())
+    }
+
+    /// Returns the record of a new session. It continues the counters of a failed create of `id`.
+    pub(crate) fn create_record(&self, id: SessionId, spec: Arc<SessionSpec>) -> Session {
+        let mut session = match self.state.copy_record(&id) {
+            Some(mut failed) => {
+                if self.state.rules_version >= RulesVersion::Version4 {
+                    failed.reset_idle_timeout();
+                }
+                Session { spec, ..failed }
+            }
+            None => Session::new(
+                id,
+                Arc::unwrap_or_clone(spec),
+                self.state.counter_floor.max(self.state.removals.max_epoch.0),
+            ),
+        };
+        if self.state.rules_version >= RulesVersion::Version4 {
+            // The lost cluster of a restore may have had a session with this id.
+            session.attempt = session.attempt.max(Attempt(self.state.counter_floor));
+        }
+        session
     }
 
     pub(crate) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
@@ -145,6 +156,9 @@ impl Transaction<'_> {
 
 impl ClusterState {
     pub(crate) fn resolve_spec(&self, request: NewSession) -> Result<SessionSpec, Refusal> {
+        if let Some(base) = self.find_snapshot_spec(&request)? {
+            return derive_spec(&base, request);
+        }
         let find_template =
             |name| self.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
         let template = request.template.map(find_template).transpose()?;

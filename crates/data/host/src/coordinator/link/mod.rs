@@ -28,7 +28,8 @@ use sandplane_lifecycle::{
     Timeouts, VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
-    HostMessage, HostProgress, HostReply, HostRequest, PING_INTERVAL_FACTOR, RequestFailure,
+    DeletedSessions, HostMessage, HostProgress, HostReply, HostRequest, PING_INTERVAL_FACTOR,
+    RequestFailure,
 };
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::rpc::RpcClient;
@@ -241,7 +242,7 @@ impl CoordinatorLink {
         index: usize,
         sessions: Vec<SessionId>,
         timeout: Duration,
-    ) -> Result<Vec<SessionId>, RequestFailure> {
+    ) -> Result<DeletedSessions, RequestFailure> {
         let index = index % self.urls.len();
         match self.call_replica(index, HostRequest::FindDeletedSessions(sessions), timeout).await? {
             HostReply::DeletedSessions(sessions) => Ok(sessions),

@@ -211,6 +211,6 @@ impl Paging {
     /// Returns the saved snapshot if this VM wrote it.
     fn get_own_snapshot(&self) -> Option<SnapshotRef> {
         let saved = self.slot.machine.lock().assignment()?.saved.clone()?;
-        (saved.snapshot_id()?.vm == self.slot.key.vm).then_some(saved)
+        (saved.get_id_in(&self.slot.key.session)?.vm == self.slot.key.vm).then_some(saved)
     }
 }

@@ -1,0 +1,111 @@
+//! Forks: one unnamed entry, and its children (R36).
+//!
+//! The children are idle and saved when the command is applied, so they depend on no host. Ordinary
+//! resumes start them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sandplane_encoding::Numbered;
+
+use crate::cluster::transaction::Transaction;
+use crate::{
+    ClusterState, DeadReason, LogIndex, Refusal, SavePoint, Session, SessionId, SessionState,
+    SnapshotId,
+};
+
+/// Parameters of [`crate::CatalogCommand::Fork`].
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct ForkRequest {
+    /// The parent, and the writes that the children must have.
+    #[tag(1, required)]
+    pub point: SavePoint,
+    /// The children's ids.
+    #[tag(2)]
+    pub ids: Vec<SessionId>,
+    /// Their labels, if not the parent's.
+    #[tag(3)]
+    pub metadata: Option<BTreeMap<String, String>>,
+    /// The index of the latest removal of records before the lookups that found no tombstone of `ids`.
+    #[tag(4)]
+    pub lookup_index: Option<LogIndex>,
+}
+
+impl ForkRequest {
+    /// Limit on the length of `ids`.
+    pub const MAX_CHILD_COUNT: usize = 1000;
+}
+
+impl Session {
+    /// Returns whether it is a fork that has not had a VM, or whose first VM is active.
+    pub fn is_new_fork(&self) -> bool {
+        let has_first_vm =
+            self.state() == SessionState::Active && self.saved_id() == Some(SnapshotId::INHERITED);
+        self.get_source().is_some() && (self.last_host.is_none() || has_first_vm)
+    }
+}
+
+impl ClusterState {
+    /// Returns whether a fork of `parent` has created `ids`, and refuses a fork that cannot.
+    pub fn is_repeated_fork(&self, parent: &SessionId, ids: &[SessionId]) -> Result<bool, Refusal> {
+        let distinct_count = BTreeSet::from_iter(ids).len();
+        if distinct_count != ids.len() || !(1..=ForkRequest::MAX_CHILD_COUNT).contains(&ids.len()) {
+            return Err(Refusal::OutOfRange(format!(
+                "ids has {} items, of which {distinct_count} are distinct; expected 1 to {} distinct ids",
+                ids.len(),
+                ForkRequest::MAX_CHILD_COUNT
+            )));
+        }
+        let mut sessions: Vec<_> = ids.iter().filter_map(|id| self.get_session(id)).collect();
+        let existing_count = sessions.len();
+        sessions.retain(|session| session.deleted_at_epoch.is_none());
+        let Some(first) = sessions.first() else {
+            return if existing_count == 0 {
+                Ok(false)
+            } else {
+                Err(Refusal::Dead(DeadReason::Deleted))
+            };
+        };
+        let is_fork = (first.get_source())
+            .is_some_and(|source| source.parent == *parent && source.snapshot.is_none());
+        let stranger = sessions.iter().find(|session| session.get_source() != first.get_source());
+        if !is_fork || stranger.is_some() || existing_count < ids.len() {
+            return Err(Refusal::SessionExists(stranger.unwrap_or(first).id.clone()));
+        }
+        Ok(true)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn fork_session(&mut self, request: ForkRequest) -> Result<(), Refusal> {
+        let ForkRequest { point, ids, metadata, lookup_index } = request;
+        ids.iter().try_for_each(|id| self.state.check_lookup(id, lookup_index))?;
+        if self.state.is_repeated_fork(&point.session, &ids)? {
+            self.accepted.is_new = false;
+            return Ok(());
+        }
+        if ids
+            .iter()
+            .filter_map(|id| self.state.get_record(id))
+            .any(|failed| failed.has_epoch_alarm())
+        {
+            return Err(Refusal::EpochAlarm);
+        }
+        let parent = self.state.require_session(&point.session)?;
+        let mut inheritance = self.add_entry(&point, None)?;
+        if let Some(metadata) = metadata {
+            Arc::make_mut(&mut inheritance.spec).metadata = metadata;
+        }
+        for id in ids {
+            let mut child = self.create_record(id, inheritance.spec.clone());
+            child.inherit(&inheritance, self.index());
+            (child.was_activated, child.start_failure) = (true, None);
+            child.spec = self.state.shared_specs.share_spec(child.spec, &self.state.templates);
+            child.idle_timeout = parent.idle_timeout;
+            child.extension_mut().max_unsaved_age = parent.max_unsaved_age();
+            child.set_initial_policy(parent.network().get_policy().clone());
+            self.store_session(child);
+        }
+        Ok(())
+    }
+}

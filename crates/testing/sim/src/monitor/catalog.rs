@@ -1,0 +1,106 @@
+//! Checks of the objects that sessions and named snapshots share (R35).
+//!
+//! What each needs comes from the monitor's own restores, and not from the state's list of lenders.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sandplane_lifecycle::{
+    CatalogCommand, Command, LogIndex, Outcome, Session, SessionId, SnapshotId,
+};
+use sandplane_testpoint::record_coverage;
+
+use super::paging::check_page_source;
+use super::truth::{SessionTruth, VerifiedSnapshot};
+use super::{Finding, MonitorState, find_activated_vm, require};
+
+#[derive(Default)]
+pub(crate) struct CatalogTruth {
+    /// The parent's saved snapshot at the creation of each entry.
+    entries: BTreeMap<LogIndex, VerifiedSnapshot>,
+    /// Every session of which an entry was created.
+    parents: BTreeSet<SessionId>,
+}
+
+/// Returns the session of which `command` creates an entry.
+pub(super) fn get_entry_parent(command: &Command) -> Option<SessionId> {
+    match command {
+        Command::Catalog(CatalogCommand::CreateSnapshot(point, ..)) => Some(point.session.clone()),
+        Command::Catalog(CatalogCommand::Fork(request)) => Some(request.point.session.clone()),
+        _ => None,
+    }
+}
+
+impl CatalogTruth {
+    /// Gives a new child the contents of its entry as its first capture, and takes them from a failed create.
+    pub(super) fn observe_session(&self, truth: &mut SessionTruth, record: &Session) {
+        if !record.exists() && truth.get_saved_id() == Some(SnapshotId::INHERITED) {
+            truth.saved = None;
+        }
+        let entry = record.get_source().and_then(|source| self.entries.get(&source.entry));
+        if let Some(entry) = entry.filter(|_| truth.saved.is_none()) {
+            truth.captures.insert(SnapshotId::INHERITED, entry.contents);
+        }
+    }
+}
+
+impl MonitorState {
+    /// Notes the entry that a command with `outcome` has created of `parent`.
+    pub(super) fn observe_entry(&mut self, parent: SessionId, outcome: &Outcome) {
+        let saved = self.sessions.get(&parent).and_then(|truth| truth.saved.clone());
+        if let (Ok(accepted), Some(saved)) = (outcome, saved)
+            && accepted.is_new
+        {
+            if self
+                .committed
+                .get_record(&parent)
+                .is_some_and(|record| record.get_source().is_some())
+            {
+                record_coverage("child_has_entry");
+            }
+            self.catalog.entries.insert(accepted.index, saved);
+            self.catalog.parents.insert(parent);
+        }
+    }
+
+    fn is_needed_by_named_snapshot(&self, key: &str) -> bool {
+        let mut snapshots = self.committed.list_snapshots(None);
+        snapshots.any(|named| {
+            let entry = self.catalog.entries.get(&named.get_source().entry);
+            entry.is_some_and(|entry| entry.keys.contains(key))
+        })
+    }
+
+    /// Returns whether a named snapshot, or a root of any session, has the object `key` of `owner`.
+    pub(crate) fn is_lent_object(&self, owner: &SessionId, key: &str) -> bool {
+        let has_root = |(id, truth): (&SessionId, &SessionTruth)| {
+            let activated_id = self.committed.get_record(id).as_deref().and_then(find_activated_vm);
+            let mut roots = truth.saved.iter().chain(activated_id.and(truth.base.as_ref()));
+            roots.any(|root| root.keys.contains(key))
+        };
+        self.catalog.parents.contains(owner)
+            && (self.is_needed_by_named_snapshot(key) || self.sessions.iter().any(has_root))
+    }
+
+    /// Checks that no other session and no named snapshot needs the deleted object `key` of `owner`.
+    pub(super) fn check_borrowers(&self, owner: &SessionId, key: &str) -> Result<(), Finding> {
+        if !self.catalog.parents.contains(owner) {
+            return Ok(());
+        }
+        require!(
+            !self.is_needed_by_named_snapshot(key),
+            P1,
+            "shared_object_deleted",
+            "{key} was deleted, but a named snapshot needs it"
+        );
+        for (id, truth) in self.sessions.iter().filter(|(id, _)| *id != owner) {
+            require!(
+                !truth.saved.as_ref().is_some_and(|saved| saved.keys.contains(key)),
+                P1,
+                "shared_object_deleted",
+                "{key} was deleted, but the saved snapshot of session {id} needs it"
+            );
+            check_page_source(truth, self.committed.get_record(id).as_deref(), key)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! Forks and named snapshots across the loss of the coordinators' state.
+
+use std::time::Duration;
+
+use sandplane_lifecycle::{SessionId, SnapshotName};
+use sandplane_protocol::api::{CreateSession, ForkSession, ResumeSession};
+use sandplane_protocol::guest::Device;
+
+use crate::support::{RETENTION, Script, assert_result};
+
+/// Forks the idle session `s`, whose first byte is 7, and deletes it. The child then saves a snapshot of
+/// its own, which takes that byte from its parent's pack.
+async fn replace_by_fork(script: &Script) -> SessionId {
+    let (client, child): (_, SessionId) = (&script.client, "child".parse().unwrap());
+    let request = ForkSession { ids: vec![child.clone()], ..ForkSession::default() };
+    let epoch = client.fork_session(&script.id, &request).await.unwrap().sessions[0].epoch;
+    client.delete_session(&script.id, None).await.unwrap();
+    client.evict_session(&child, epoch).await.unwrap();
+    client.wait_for_eviction(&child, epoch).await.unwrap();
+    child
+}
+
+/// Waits for the recovery and for several sweeps.
+async fn wait_for_sweeps(script: &Script) {
+    script.cluster.world().sleep(15 * RETENTION + Duration::from_secs(300)).await;
+}
+
+async fn read_first_bytes(script: &Script, id: &SessionId) -> Option<u8> {
+    let guest = script.client.open_guest(id);
+    let memory = guest.read(Device::Memory, 0, 1).await.ok()?.data[0];
+    Some(memory.max(guest.read(Device::Disk, 0, 1).await.ok()?.data[0]))
+}
+
+#[test]
+fn replay_keeps_a_fork_and_a_snapshot_that_the_backup_lacks() {
+    let steps = async |script: &Script| {
+        let (client, name): (_, SnapshotName) = (&script.client, "named".parse().unwrap());
+        let backup = client.export_backup().await.unwrap();
+        script.create_idle_session(7).await;
+        client.create_snapshot(&script.id, &name, None).await.unwrap();
+        let child = replace_by_fork(script).await;
+        script.cluster.restore_backup(backup);
+        wait_for_sweeps(script).await;
+        let request =
+            CreateSession { snapshot: Some(name), ..CreateSession::new("new".parse().unwrap()) };
+        client.create_session(&request).await.unwrap();
+        [read_first_bytes(script, &child).await, read_first_bytes(script, &request.id).await]
+    };
+    assert_result(None, steps, [Some(7); 2]);
+}
+
+#[test]
+fn import_keeps_the_packs_of_a_deleted_parent_whose_fork_it_does_not_know() {
+    let steps = async |script: &Script| {
+        script.create_idle_session(7).await;
+        let backup = script.client.export_backup().await.unwrap();
+        let child = replace_by_fork(script).await;
+        script.cluster.import_backup(backup);
+        wait_for_sweeps(script).await;
+        let epoch = Some(script.client.get_session(&child).await.unwrap().epoch);
+        let request = ResumeSession { allow_rollback: true, epoch, host: None };
+        script.client.resume_session(&child, &request).await.ok()?;
+        read_first_bytes(script, &child).await
+    };
+    assert_result(None, steps, Some(7));
+    assert_result(Some("r35_import_forgets_lenders"), steps, None);
+}

@@ -1,0 +1,54 @@
+# Forks and named snapshots on shared packs
+
+Collection relied on each pack having one session: it listed a session's keys, and kept what that session's roots named.
+Forks need packs that outlive their writer, and no child's page may ever be collected. The rejected options below were
+rejected by reasoning; none was built.
+
+## Where shared packs live
+
+| Option | Result |
+|---|---|
+| Copy the parent's objects for each child, or once for each entry | A fork costs the size of the sandbox, and a chain copies at each level. |
+| Treat the fork point as a template | A template has no template, so a fork of a fork needs layers, and a resume one manifest for each. |
+| Reference counts in the log | Each checkpoint would report its packs: hundreds of keys in each entry, and a count is wrong for good after a lost update. |
+| Packs stay under their writer's keys, and manifests name the owner | Chosen. The old argument still holds: new roots come only from present roots, so what is unreachable in one state stays so. |
+
+Version 5 is written only when a manifest has another session's pack, so every other manifest keeps its bytes.
+
+## Whose manifests a collection reads
+
+| Option | Result |
+|---|---|
+| Every member of the family | Each checkpoint of one of 1,000 siblings reads 1,000 manifests. |
+| Hosts report each snapshot's owners | Exact, but one more field in the VM machine, its stored uploads and the recovery's evidence. |
+| An entry lists its lenders, each with its newest lent capture | Chosen. A session that was never forked pays nothing, and a parent's later garbage needs no child's manifest. |
+
+An entry copies its parent's lenders, so a chain's list would grow with its depth. The collector ends a deleted lender's loan once it
+has read every root and none names that lender. An empty listing must not end it: a lost object can be put back.
+
+A session with N named snapshots reads N manifests in each of its collections. A cache of references would remove that.
+
+## A child is saved from its creation
+
+The first plan gave a child a third source beside its saved snapshot and its template. Every rule about rollbacks, verification and
+rewrites would have needed that case. Instead its saved snapshot is its parent's, under the id `0-0-0`, and those rules did not change.
+Three comparisons of capture ids had to learn about sessions, because a parent and a child both have a VM 1.
+
+The design had the recording of the checkpoint create the entry. Two commands need no pending state in the record: the API
+waits for the recording, and the second command takes the saved snapshot if it covers the request. Both share one wait for the archive.
+Children are created idle, and ordinary resumes start them, so a fork needs no placement of its own and cannot half fail.
+
+## Recoveries without the archive
+
+The importer finds a child by its manifest, and knows nothing of its entry, so it would collect the deleted parent. Rebuilding loans
+from manifests fails for one that is unreadable, and for a VM whose host is away. One object for each forked session marks it instead, and
+such a cluster keeps that session's earlier objects for good.
+
+## Caches
+
+Hosts erased a deleted session's files by owner, which would make every fork read the store again after each purge. For a lender they now
+keep what the store's listing has. Listing each lender at every purge would cost 3 requests a minute for each lender and host, so the
+interval grows to 10 minutes.
+
+The record of a snapshot names only its own working-set packs, so inherited ones are requested after the manifest: one more round trip
+for a fork that has saved without changing its working set. Copying them instead would store the working set once for each fork.
