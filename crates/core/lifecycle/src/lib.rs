@@ -37,10 +37,10 @@ pub use cluster::{
     Command, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity,
     IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState, Loan, NamedSnapshot,
     NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand, RecoveryPhase,
-    RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions, ResumeStage,
-    Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult, Session, SessionCommand,
-    SessionEvent, SessionSpec, Source, StartFailure, StoreCommand, StoreId, Template,
-    TemplateDamage, VmInventory,
+    RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions, ResumePlan,
+    ResumeStage, Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult, Session,
+    SessionCommand, SessionEvent, SessionSpec, Source, StartFailure, StoreCommand, StoreId,
+    Template, TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

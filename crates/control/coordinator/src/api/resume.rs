@@ -11,7 +11,7 @@ use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
     Accepted, Attempt, CallId, ClusterState, DeadReason, Refusal, ResumeFence, ResumeOptions,
-    Session, SessionCommand, SessionId, SessionState,
+    ResumePlan, Session, SessionCommand, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
@@ -136,8 +136,8 @@ async fn make_active(
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {
-        let (fence, predicted_refusal) = node.read(|state| examine_request(state, id, &request));
-        let priority = node.read(|state| predict_wait(state, id, predicted_refusal.as_ref()));
+        let Prediction { fence, refusal: predicted_refusal, priority } =
+            node.read(|state| predict_resume(state, id, &request));
         let reservation = priority.map_or(Ok(()), |priority| reserve_wait(node, id, priority));
         let outcome = match (reservation, predicted_refusal) {
             (Err(error), _) => Err(error),
@@ -224,42 +224,38 @@ async fn make_active(
         .into())
 }
 
-/// Returns the fence of the request's command, and the refusal if `state` shows that the request
-/// must be repeated or must wait. Neither needs a commit.
-fn examine_request(
-    state: &ClusterState,
-    id: &SessionId,
-    request: &ResumeRequest,
-) -> (ResumeFence, Option<Refusal>) {
+/// What this replica's state says about a request.
+struct Prediction {
+    /// The fence of the request's command.
+    fence: ResumeFence,
+    /// Set if the request must be repeated or must wait. Neither needs a commit, unlike a final refusal.
+    refusal: Option<Refusal>,
+    /// The transfer for which the request will wait.
+    priority: Option<Priority>,
+}
+
+fn predict_resume(state: &ClusterState, id: &SessionId, request: &ResumeRequest) -> Prediction {
+    use SessionState::{Idle, Resuming, Unreachable};
     let session = state.get_session(id);
     let current_count = session.as_ref().map(|session| session.eviction_count());
     let eviction_count = request.eviction_count.or(current_count).unwrap_or_default();
-    let is_epoch_current =
-        |session: &Arc<Session>| request.options.epoch.is_none_or(|it| it == session.epoch());
-    let refusal = session.filter(is_epoch_current).and_then(|session| {
-        let is_first_deferral = state.is_being_drained(&session) && !session.has_deferred_drain();
-        let must_wait = (state.is_eviction_irrevocable(&session)
-            || (is_first_deferral && !request.may_defer_drain))
-            && !session.is_rollback_required();
-        let refusal = session.check_eviction_count(eviction_count).err();
-        refusal.or(must_wait.then_some(Refusal::AwaitingDrain))
-    });
-    (ResumeFence { eviction_count, request_id: request.request_id }, refusal)
-}
-
-/// Returns the transfer for which a resume with this predicted `refusal` will wait, if any.
-fn predict_wait(
-    state: &ClusterState,
-    id: &SessionId,
-    refusal: Option<&Refusal>,
-) -> Option<Priority> {
-    use SessionState::{Idle, Resuming, Unreachable};
-    let session = state.get_session(id)?;
-    match (refusal, session.state()) {
+    let fence = ResumeFence { eviction_count, request_id: request.request_id };
+    let Some(session) = session else { return Prediction { fence, refusal: None, priority: None } };
+    let awaits_drain = state.is_being_drained(&session)
+        && !session.has_deferred_drain()
+        && !session.is_rollback_required()
+        && !request.may_defer_drain;
+    let refusal = match state.plan_resume(&session, &request.options, Some(fence)) {
+        Ok(ResumePlan::ReturnToVm) if awaits_drain => Some(Refusal::AwaitingDrain),
+        Err(refusal @ (Refusal::LaterEviction(_) | Refusal::AwaitingDrain)) => Some(refusal),
+        _ => None,
+    };
+    let priority = match (&refusal, session.state()) {
         (Some(Refusal::AwaitingDrain), _) => Some(Priority::Upload),
         (None, Idle | Resuming | Unreachable) => Some(Priority::Restore),
         _ => None,
-    }
+    };
+    Prediction { fence, refusal, priority }
 }
 
 fn has_saved_snapshot(state: &ClusterState, id: &SessionId) -> bool {

@@ -53,6 +53,7 @@ pub use self::session::command::{NewSession, ResumeOptions, SessionCommand};
 pub use self::session::history::SessionEvent;
 use self::session::records::SessionRecords;
 pub use self::session::resume::{CallId, ResumeFence};
+pub use self::session::resume_plan::ResumePlan;
 pub use self::session::resume_stage::ResumeStage;
 pub use self::session::retention::Retention;
 use self::session::shared_specs::SharedSpecs;

@@ -5,7 +5,7 @@
 //! on any report of damage.
 
 use crate::cluster::transaction::Transaction;
-use crate::{Integrity, Refusal, SavedSnapshot, Session};
+use crate::{ClusterState, Integrity, Refusal, RulesVersion, SavedSnapshot, Session};
 
 impl Session {
     /// After a recovery, a host that is away can have a VM without a record.
@@ -28,18 +28,23 @@ impl Session {
     }
 }
 
-impl Transaction<'_> {
+impl ClusterState {
     /// Refuses a rollback that gives up a VM while the saved snapshot may be damaged.
     pub(crate) fn check_rollback_target(&self, session: &Session) -> Result<(), Refusal> {
         let may_be_damaged =
             session.saved().is_some_and(|saved| saved.integrity != Integrity::Intact)
-                || self.state.is_template_damage_unexamined(session);
-        if session.may_have_former_vm() && may_be_damaged && self.has_version4_rules() {
+                || self.is_template_damage_unexamined(session);
+        if session.may_have_former_vm()
+            && may_be_damaged
+            && self.rules_version >= RulesVersion::Version4
+        {
             return Err(Refusal::AwaitingVerification);
         }
         Ok(())
     }
+}
 
+impl Transaction<'_> {
     /// Makes each host of the rollback that has just started verify the saved snapshot.
     pub(crate) fn require_host_verification(&self, session: &mut Session) {
         if session.may_have_former_vm() && self.state.has_version5_rules() {
@@ -48,7 +53,7 @@ impl Transaction<'_> {
         }
     }
 
-    /// Handles a restored VM whose activation [`Self::check_rollback_target`] refuses.
+    /// Handles a restored VM whose activation [`ClusterState::check_rollback_target`] refuses.
     pub(crate) fn defer_activation(&self, session: &mut Session) {
         let cause = "the saved snapshot may be damaged, so the rollback keeps the former VM";
         if !self.state.has_version5_rules() {

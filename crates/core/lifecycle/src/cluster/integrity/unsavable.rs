@@ -11,10 +11,7 @@ use sandplane_testpoint::record_coverage;
 
 use crate::cluster::session::{Contact, Eviction};
 use crate::cluster::transaction::Transaction;
-use crate::{
-    ClusterState, Integrity, LeaseState, LogIndex, Refusal, ResumeFence, ResumeOptions, Session,
-    SnapshotId,
-};
+use crate::{ClusterState, Integrity, LeaseState, LogIndex, ResumeOptions, Session, SnapshotId};
 
 impl Session {
     /// Returns whether it is idle or dead although its host holds its VM, because that VM cannot be saved.
@@ -87,47 +84,18 @@ impl Transaction<'_> {
         session.mark_vm_unsavable();
     }
 
-    /// Makes `session` active on its unsavable VM, unless `options` accept a possible rollback or that
-    /// VM's agent has no lease. Returns whether it did.
-    pub(crate) fn return_to_unsavable_vm(
-        &self,
-        session: &mut Session,
-        options: &ResumeOptions,
-        fence: Option<ResumeFence>,
-    ) -> Result<bool, Refusal> {
-        let is_return = session.is_vm_unsavable()
-            && !session.would_discard_unsavable_vm(options)
-            && session.starting.is_none();
-        let Some(vm) = session.activated.as_ref().filter(|_| is_return) else { return Ok(false) };
-        let host = &self.state.hosts[&vm.placement.host];
-        let is_leased = host.lease().state < LeaseState::Expired;
-        if host.incarnation != vm.placement.incarnation || !is_leased {
-            let is_search_pending =
-                is_leased && session.extension().last_vm.absent_in != Some(host.incarnation);
-            let is_awaited = (is_search_pending || session.dead_reason().is_some())
-                && !self.state.is_activated_vm_lost(session);
-            return if is_awaited { Err(Refusal::AwaitingVm(host.id.clone())) } else { Ok(false) };
-        }
-        if session.is_unverified {
-            if !options.allow_rollback || options.epoch != Some(session.epoch) {
-                return Err(Refusal::RollbackRequired(session.epoch));
-            }
-            self.state.check_recovered_rollback(session)?;
-            self.accept_adopted_vm(session, options.epoch);
-        }
-        options.epoch.map_or(Ok(()), |epoch| session.check_epoch(epoch))?;
-        if fence.is_some_and(|fence| fence.eviction_count < session.attempt) {
-            return Err(Refusal::LaterEviction(session.attempt));
-        }
+    /// Makes `session` active on its unsavable VM.
+    pub(crate) fn return_to_unsavable_vm(&self, session: &mut Session) {
+        let is_draining = (session.activated.as_ref())
+            .is_some_and(|vm| self.state.hosts[&vm.placement.host].is_draining());
         session.clear_unsavable_vm();
         session.clear_deferred_drain();
-        if host.is_draining() {
+        if is_draining {
             session.defer_drain();
         }
         session.epoch = session.epoch.next();
         if let Some(vm) = &mut session.activated {
             (vm.contact, vm.eviction, vm.resume_index) = (Contact::Leased, None, self.index());
         }
-        Ok(true)
     }
 }

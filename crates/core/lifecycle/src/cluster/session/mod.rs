@@ -20,6 +20,7 @@ pub(crate) mod network;
 pub(crate) mod records;
 pub(crate) mod reports;
 pub(crate) mod resume;
+pub(crate) mod resume_plan;
 pub(crate) mod resume_stage;
 pub(crate) mod retention;
 pub(crate) mod shared_specs;

@@ -197,7 +197,7 @@ impl Transaction<'_> {
 
     pub(crate) fn activate(&self, session: &mut Session) {
         // The damage may have been reported after the rollback began.
-        if self.check_rollback_target(session).is_err() {
+        if self.state.check_rollback_target(session).is_err() {
             return self.defer_activation(session);
         }
         let Some(starting) = session.starting.take() else { return };

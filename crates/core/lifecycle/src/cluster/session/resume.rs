@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Contact;
 use crate::cluster::transaction::Transaction;
-use crate::{Attempt, DeadReason, Epoch, Refusal, ResumeOptions, Session, SessionId, SessionState};
+use crate::{Attempt, Epoch, Refusal, ResumeOptions, ResumePlan, Session, SessionId, SessionState};
 
 /// A random number that all attempts of one call share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,58 +32,8 @@ impl Session {
         self.attempt
     }
 
-    /// Refuses a resume that would undo an eviction after the first `eviction_count`.
-    pub fn check_eviction_count(&self, eviction_count: Attempt) -> Result<(), Refusal> {
-        let is_evicted = matches!(self.state(), SessionState::Evicting | SessionState::Idle);
-        // The epoch alone fences a rollback.
-        if is_evicted
-            && !self.is_rollback_required()
-            && self.attempt > eviction_count
-            && !is_bug_planted("r7_late_resume_wakes_session")
-        {
-            return Err(Refusal::LaterEviction(self.attempt));
-        }
-        Ok(())
-    }
-
-    /// Lets a pinned restore move, because a resume that accepts any host now waits for it. The
-    /// result is that of the two resumes in the opposite order.
-    fn unpin_restore(&mut self, fence: Option<ResumeFence>) -> Result<(), Refusal> {
-        let Some(vm) = self.starting.as_mut().filter(|vm| vm.pinned_host.is_some()) else {
-            return Ok(());
-        };
-        // The request may be a duplicate of a call that ended before the latest eviction.
-        if fence.is_some_and(|fence| fence.eviction_count < self.attempt) {
-            return Err(Refusal::LaterEviction(self.attempt));
-        }
-        vm.pinned_host = None;
-        Ok(())
-    }
-
-    fn has_leased_vm(&self) -> bool {
+    pub(super) fn has_leased_vm(&self) -> bool {
         self.activated.as_ref().is_some_and(|vm| vm.contact == Contact::Leased)
-    }
-
-    /// Returns whether the request has been applied, and its result is the current binding or the
-    /// VM that is starting. Requests that accept the same rollback count as one.
-    fn is_repeated_resume(&self, options: &ResumeOptions, request_id: Option<CallId>) -> bool {
-        let Some(epoch) = options.epoch.filter(|&epoch| epoch < self.epoch) else { return false };
-        let is_same_call = request_id.is_some() && request_id == self.extension().resume_request_id;
-        let is_same_rollback = options.allow_rollback && self.get_rollback_epoch() == Some(epoch);
-        // A resume either assigns a VM, whose id is its first epoch, or raises the epoch by one.
-        let is_result_current = self.activated.as_ref().is_some_and(|vm| {
-            self.state() == SessionState::Active
-                && self.epoch == epoch.next().max(Epoch(vm.placement.vm.0))
-        });
-        (is_same_call || is_same_rollback) && (self.starting.is_some() || is_result_current)
-    }
-
-    /// Returns the epoch of the rollback that its starting VM, or else its activated VM, carries out.
-    fn get_rollback_epoch(&self) -> Option<Epoch> {
-        match &self.starting {
-            Some(vm) => vm.rollback_epoch,
-            None => self.activated.as_ref().and_then(|vm| vm.rollback_epoch),
-        }
     }
 }
 
@@ -94,25 +44,14 @@ impl Transaction<'_> {
         options: ResumeOptions,
         fence: Option<ResumeFence>,
     ) -> Result<(), Refusal> {
-        let request_id = fence.and_then(|fence| fence.request_id);
         let mut is_repeat = false;
         self.update_session(id, |transaction, session| {
-            if session.dead_reason() != Some(DeadReason::VmUnsavable) {
-                session.check_not_dead()?;
-            }
-            is_repeat = transaction.has_version4_rules()
-                && session.is_repeated_resume(&options, request_id);
-            if options.host.is_none() && transaction.has_version4_rules() {
-                session.unpin_restore(fence)?;
-            }
-            if is_repeat {
-                record_coverage("repeated_resume_joined");
-                return Ok(());
-            }
+            let plan = transaction.state.plan_resume(session, &options, fence)?;
+            is_repeat = plan == ResumePlan::Repeat;
             let previous_epoch = session.epoch;
             // Only a request that names an epoch is refused because of its own earlier attempt.
-            let request_id = request_id.filter(|_| options.epoch.is_some());
-            transaction.make_active(session, options, fence)?;
+            let request_id = options.epoch.and(fence).and_then(|fence| fence.request_id);
+            transaction.apply_resume_plan(session, plan, options)?;
             if session.epoch != previous_epoch
                 && session.extension().resume_request_id != request_id
             {
@@ -124,84 +63,67 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn make_active(
+    fn apply_resume_plan(
         &self,
         session: &mut Session,
+        plan: ResumePlan,
         options: ResumeOptions,
-        fence: Option<ResumeFence>,
     ) -> Result<(), Refusal> {
-        if self.return_to_unsavable_vm(session, &options, fence)? {
-            return Ok(());
+        // A resume that accepts any host lets a pinned restore move, as in the opposite order.
+        if let Some(vm) = &mut session.starting
+            && options.host.is_none()
+            && self.has_version4_rules()
+        {
+            vm.pinned_host = None;
         }
-        session.check_not_dead()?;
-        if session.is_rollback_required() {
-            let is_current =
-                options.epoch == Some(session.epoch) || is_bug_planted("r7_rollback_ignores_epoch");
-            if !options.allow_rollback || !is_current {
-                return Err(Refusal::RollbackRequired(session.epoch));
+        match plan {
+            ResumePlan::Repeat => record_coverage("repeated_resume_joined"),
+            ResumePlan::JoinRestore => {}
+            ResumePlan::Restore => {
+                self.start_vm(session, options.host, &options.candidates, None)?
             }
-            self.state.check_recovered_rollback(session)?;
-            if !session.has_leased_vm() {
-                return self.roll_back(session, options);
+            ResumePlan::RollBack => {
+                self.start_vm(session, options.host, &options.candidates, options.epoch)?;
+                self.require_host_verification(session);
             }
-            // A VM that was adopted after a restore is newer than the saved snapshot.
-            self.accept_adopted_vm(session, options.epoch);
-        } else {
-            // Before version 4, the epoch of a rollback stayed valid for the life of its VM.
-            let keeps_rollback_epoch =
-                !self.has_version4_rules() || is_bug_planted("r7_rollback_epoch_stays_valid");
-            let repeats_rollback = keeps_rollback_epoch
-                && options.allow_rollback
-                && options.epoch == session.get_rollback_epoch();
-            if let Some(epoch) = options.epoch.filter(|_| !repeats_rollback) {
-                session.check_epoch(epoch)?;
+            ResumePlan::ReturnToVm => {
+                if session.is_rollback_required() {
+                    self.accept_adopted_vm(session, options.epoch);
+                }
+                self.return_to_vm(session);
             }
-            if let Some(fence) = fence {
-                session.check_eviction_count(fence.eviction_count)?;
+            ResumePlan::ReturnToUnsavableVm => {
+                if session.is_unverified {
+                    self.accept_adopted_vm(session, options.epoch);
+                }
+                self.return_to_unsavable_vm(session);
             }
         }
-        if session.starting.is_some() {
-            return Ok(());
-        }
-        if self.state.is_eviction_irrevocable(session) {
-            return Err(Refusal::AwaitingDrain);
-        }
+        Ok(())
+    }
+
+    fn return_to_vm(&self, session: &mut Session) {
         if self.state.is_being_drained(session) {
             session.defer_drain();
         } else if session.state() == SessionState::Evicting {
             session.clear_deferred_drain();
         }
-        let Some(vm) = &mut session.activated else {
-            return self.start_vm(session, options.host, &options.candidates, None);
-        };
-        if vm.eviction.is_some() {
+        let Some(vm) = &mut session.activated else { return };
+        if vm.eviction.take().is_some() {
             // The new epoch voids the eviction's completion, which may be in flight.
-            vm.eviction = None;
             session.epoch = session.epoch.next();
         }
         vm.resume_index = self.index();
-        Ok(())
     }
 
-    /// Records that a client has accepted the state of the activated VM at `epoch`, after a restore.
-    pub(crate) fn accept_adopted_vm(&self, session: &mut Session, epoch: Option<Epoch>) {
+    /// Records that a client has accepted the state of the activated VM at `epoch`, after a recovery.
+    fn accept_adopted_vm(&self, session: &mut Session, epoch: Option<Epoch>) {
         session.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
         session.rollback_count += 1;
         (session.is_unverified, session.has_lost_vm) = (false, false);
         if self.has_version4_rules() {
             session.record_rollback_to_adopted_vm();
         }
-    }
-
-    /// Starts a replacement VM. The old one is kept until the replacement is active.
-    fn roll_back(&self, session: &mut Session, options: ResumeOptions) -> Result<(), Refusal> {
-        if session.saved().is_none_or(|saved| saved.is_corrupt()) {
-            return Err(Refusal::NothingSaved);
-        }
-        self.check_rollback_target(session)?;
-        self.start_vm(session, options.host, &options.candidates, options.epoch)?;
-        self.require_host_verification(session);
-        Ok(())
     }
 
     /// Voids the resumes that were sent while the VM of `previous` was serving, if `session` has
