@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use sandplane_lifecycle::{HostFaults, HostHealth, StoreId};
 use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
+use sandplane_snapshot::ObjectCache;
 
 use crate::host::Host;
 use crate::write_access::WriteAccess;
@@ -38,6 +39,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct HealthMonitor {
     /// The cache's directory, which shares its file system with the VMs.
     disk: Arc<dyn Disk>,
+    cache: Arc<ObjectCache>,
     /// The start of the disk probe that has not ended.
     disk_probe_start: Arc<Mutex<Option<Instant>>>,
     pub(crate) write_access: Arc<WriteAccess>,
@@ -47,9 +49,14 @@ pub(crate) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(disk: Arc<dyn Disk>, write_access: Arc<WriteAccess>) -> Self {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        cache: Arc<ObjectCache>,
+        write_access: Arc<WriteAccess>,
+    ) -> Self {
         Self {
             disk,
+            cache,
             disk_probe_start: Arc::default(),
             write_access,
             challenge_missed_at: Mutex::default(),
@@ -140,11 +147,8 @@ impl Host {
             .ok()?;
         // What the cache still has on a full disk is pinned.
         let is_full = space.available_bytes < MIN_AVAILABLE_BYTES;
-        Some(space.available_bytes.saturating_add(if is_full {
-            0
-        } else {
-            self.engine.stats().cached_bytes
-        }))
+        let evictable_bytes = if is_full { 0 } else { self.health_monitor.cache.get_used_bytes() };
+        Some(space.available_bytes.saturating_add(evictable_bytes))
     }
 
     /// Answers a `ProbeHost`.

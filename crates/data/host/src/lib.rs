@@ -171,9 +171,10 @@ async fn run_agent(
     registered: Arc<OnceLock<Arc<Host>>>,
 ) -> AgentError {
     let store = Arc::new(write_access::WriteAccess::new(store, runtime.clone()));
-    let health_monitor = health::HealthMonitor::new(cache_disk.clone(), store.clone());
     let cache = ObjectCache::open_pinned(runtime.clone(), cache_disk.clone(), config.cache_bytes);
     let (cache, cache_pin) = cache.await;
+    let health_monitor =
+        health::HealthMonitor::new(cache_disk.clone(), cache.clone(), store.clone());
     let read_position = log_position::read_log_position(&*data_disk);
     let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await;
     let position = position.unwrap_or_else(|_| Err(std::io::ErrorKind::TimedOut.into()));
