@@ -1,5 +1,7 @@
 //! Finding the archive's end, and replaying it.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, stream};
 use sandplane_consensus::{CommittedCommand, FormatError, StateMachine};
 use sandplane_lifecycle::LogIndex;
@@ -40,6 +42,32 @@ impl Archive {
                 None => step = 1,
             }
         }
+    }
+
+    /// Like [`Self::find_end`], and accepts damaged segments at the end; see [`ArchiveEnd::is_damaged`].
+    pub async fn find_end_past_damage(&self) -> Result<Option<ArchiveEnd>, ArchiveError> {
+        let error = match self.find_end().await {
+            Err(error) if is_damage(&error) => error,
+            result => return result,
+        };
+        let keys = self.list_keys(&self.keys.format_segment_prefix()).await?;
+        let sequences = BTreeSet::from_iter(keys.iter().filter_map(|key| parse_sequence(key)));
+        let Some(&last_sequence) = sequences.last() else { return Err(error) };
+        if self.read_segment(last_sequence + 1).await?.is_some() {
+            return Err(error);
+        }
+        for &sequence in sequences.iter().rev() {
+            match self.read_required_segment(sequence).await {
+                Ok((mut end, _)) => {
+                    (end.position.sequence, end.is_damaged) =
+                        (last_sequence, sequence < last_sequence);
+                    return Ok(Some(end));
+                }
+                Err(error) if is_damage(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(error)
     }
 
     /// Returns the segment after `end`, if it exists.
@@ -187,6 +215,12 @@ impl Archive {
         };
         self.send_hedged(&self.read_policy, read).await
     }
+}
+
+/// Returns whether an object's bytes have changed. A later release may have written an undecodable one.
+fn is_damage(error: &ArchiveError) -> bool {
+    use FormatError::{ChecksumMismatch, WrongMagic};
+    matches!(error, ArchiveError::Damaged { cause: ChecksumMismatch | WrongMagic, .. })
 }
 
 pub(crate) fn check_chain(

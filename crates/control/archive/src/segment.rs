@@ -49,12 +49,19 @@ pub struct ArchiveEnd {
     pub term: Term,
     pub(crate) header: Header,
     pub(crate) hash: Hash,
+    /// Whether it is damaged, so that all but the sequence number is that of the last intact segment.
+    pub(crate) is_damaged: bool,
 }
 
 impl ArchiveEnd {
     /// Describes the object at `key`, if it is an intact segment.
     pub fn from_segment(key: &str, bytes: &[u8]) -> Option<Self> {
         Some(Segment::decode(bytes, crate::keys::parse_sequence(key)?).ok()?.0)
+    }
+
+    /// Returns whether the segment's contents are unknown, so that only a base can follow it.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
     }
 
     /// Returns whether the timeline ends here, because the cluster is moving to another bucket.
@@ -118,6 +125,12 @@ impl Segment {
 
     fn to_end(&self, encoding: &[u8]) -> ArchiveEnd {
         let hash = *encoding.last_chunk().expect("an encoding ends in its checksum");
-        ArchiveEnd { position: self.position, term: self.term, header: self.header, hash }
+        ArchiveEnd {
+            position: self.position,
+            term: self.term,
+            header: self.header,
+            hash,
+            is_damaged: false,
+        }
     }
 }

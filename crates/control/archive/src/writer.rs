@@ -134,6 +134,9 @@ impl Archive {
     async fn is_end(&self, end: Option<&ArchiveEnd>) -> Result<bool, ArchiveError> {
         let Some(end) = end else { return Ok(self.read_segment(0).await?.is_none()) };
         let sequence = end.position.sequence;
+        if end.is_damaged {
+            return Ok(self.read_segment(sequence + 1).await?.is_none());
+        }
         let (stored, successor) =
             futures::try_join!(self.read_segment(sequence), self.read_segment(sequence + 1))?;
         if stored.is_none_or(|(stored_end, _)| stored_end != *end) {

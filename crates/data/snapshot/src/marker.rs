@@ -89,6 +89,14 @@ impl SnapshotEngine {
         Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
     }
 
+    /// Returns the latest id whose marker a listing shows.
+    pub async fn find_latest_marker(&self) -> Result<Option<StoreId>, StallError> {
+        let prefix = self.shared.keys.format_marker_prefix();
+        let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
+        let parse_id = |key: &String| key.strip_prefix(&prefix)?.split_once('/')?.0.parse().ok();
+        Ok(lengths.keys().filter_map(parse_id).max())
+    }
+
     /// Returns whether the marker of `id` exists. It retries no request.
     pub async fn has_marker(&self, id: StoreId) -> Result<bool, StoreError> {
         Operation::new(&self.shared)

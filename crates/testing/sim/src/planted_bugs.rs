@@ -131,6 +131,8 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r14_late_tombstone_applies", BACKUPS_TEST),
     expect_test("r14_lost_log_is_ignored", RECOVERY_TEST),
     expect_test("r14_resume_precedes_log_check", "testing/sim/tests/recovery/lost_log.rs"),
+    expect_test("r14_log_check_ignores_archive", "testing/sim/tests/recovery/lost_log.rs"),
+    expect_test("r14_compaction_hides_lost_log", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r14_discarded_capture_returns", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r14_rollback_trusts_first_listing", BACKUPS_TEST),
     expect_test("r14_rollback_trusts_listings", BACKUPS_TEST),

@@ -46,6 +46,7 @@ macro_rules! define_frozen_enum {
 mod command;
 mod log;
 pub(crate) mod placement;
+mod recovery;
 mod session;
 mod state;
 mod store;

@@ -15,14 +15,14 @@ use crate::backups::copy_store;
 use crate::support::Value::{AfterConsent, Current};
 use crate::support::{Script, Value, assert_result, run_script_with_config};
 
-const HOST: Node = Node::Host(1);
+pub(crate) const HOST: Node = Node::Host(1);
 const UNCHECKED_RESUME: Option<&str> = Some("r14_resume_precedes_log_check");
 
-fn copy_replica_disks(Script { cluster, .. }: &Script) -> Vec<DiskImage> {
+pub(crate) fn copy_replica_disks(Script { cluster, .. }: &Script) -> Vec<DiskImage> {
     cluster.list_replicas().map(|node| cluster.get_machine(node).disk().take_image()).collect()
 }
 
-async fn restart_replicas(script: &Script, images: Vec<DiskImage>) {
+pub(crate) async fn restart_replicas(script: &Script, images: Vec<DiskImage>) {
     let cluster = &script.cluster;
     cluster.list_replicas().for_each(|node| cluster.cut_power(node));
     for (node, image) in cluster.list_replicas().zip(images) {
@@ -38,7 +38,7 @@ async fn wait_for_quorum(script: &Script) {
     }
 }
 
-async fn read_recovered_value(script: &Script) -> Value {
+pub(crate) async fn read_recovered_value(script: &Script) -> Value {
     script.finish_recovery().await;
     script.read_with_consent().await
 }
@@ -170,15 +170,15 @@ fn resume_that_the_survivor_has_proposed_does_not_hide_the_lost_vm() {
 fn replacement_of_one_replica_at_a_time_needs_no_store() {
     let read_value = async |script: &Script| {
         let cluster = &script.cluster;
-        let other_id = "other".parse().unwrap();
-        script.client.create_session(&CreateSession::new(other_id)).await.unwrap();
-        cluster.store().set_available(false);
+        script.create_idle_session(1).await;
+        for replica in cluster.list_replicas() {
+            cluster.store().set_blocked(cluster.get_machine(replica), true);
+        }
         for replica in cluster.list_replicas() {
             replace_replicas(script, [replica].into_iter()).await;
             script.wait_for_state(|_| true).await;
         }
-        script.create_session().await;
-        script.write_value(1).await;
+        script.resume_on_host(2).await.unwrap();
         script.read_value().await
     };
     assert_result(None, read_value, 1);
@@ -715,7 +715,7 @@ fn capture_that_a_rollback_has_discarded_never_returns() {
 }
 
 #[test]
-fn rollback_is_not_served_until_the_store_has_its_hint() {
+fn rollback_is_not_served_until_its_activation_is_archived() {
     let read_value = async |script: &Script| {
         let (cluster, store) = (&script.cluster, script.cluster.store());
         script.create_idle_session(1).await;
@@ -736,18 +736,14 @@ fn rollback_is_not_served_until_the_store_has_its_hint() {
             store.set_writes_denied(cluster.get_machine(replica), true);
         }
         store.set_puts_failing(None);
+        runtime.timeout(timeout, script.read_value()).await.unwrap_err();
+        script.set_archive_stalled(false).await;
         assert_eq!(runtime.timeout(timeout, script.read_value()).await.unwrap(), 1);
-        store.remove_object(&script.find_key(|key| key.contains("/hints/rollbacks/")));
 
-        // An ordinary resume needs neither the hint nor a PUT.
+        // An ordinary resume needs no PUT.
         script.evict_session().await;
         store.set_puts_failing(Some(0));
-        let value = runtime.timeout(timeout, script.read_value()).await.unwrap();
-        store.set_puts_failing(None);
-        for replica in cluster.list_replicas() {
-            store.set_writes_denied(cluster.get_machine(replica), false);
-        }
-        value
+        runtime.timeout(timeout, script.read_value()).await.unwrap()
     };
     assert_result(None, read_value, 1);
 }

@@ -5,6 +5,7 @@
 
 mod acceptances;
 mod archive;
+mod archive_comparison;
 mod backups;
 mod bucket_moves;
 mod forks;

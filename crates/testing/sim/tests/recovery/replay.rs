@@ -36,6 +36,17 @@ async fn lose_replicas(script: &Script) {
     script.set_archive_stalled(false).await;
 }
 
+/// Requests a checkpoint while the archive is stalled. Returns the keys of its objects.
+async fn store_unarchived_checkpoint(script: &Script) -> Vec<String> {
+    let (store, runtime) = (script.cluster.store(), script.cluster.client_runtime());
+    let earlier_keys = store.list_keys();
+    runtime.timeout(Duration::from_secs(2), script.save_checkpoint()).await.unwrap_err();
+    let mut keys = store.list_keys();
+    keys.retain(|key| !earlier_keys.contains(key));
+    assert!(keys.iter().any(|key| key.ends_with(".manifest")), "{keys:?}");
+    keys
+}
+
 fn crash_vms(script: &Script, host_number: usize) {
     let vms = script.cluster.get_vms(host_number);
     vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
@@ -52,11 +63,6 @@ async fn wait_for_phase(script: &Script, phase: Option<RecoveryPhase>) {
         assert!(script.cluster.world().now() < deadline, "the recovery does not reach {phase:?}");
         script.cluster.world().sleep(Duration::from_micros(200)).await;
     }
-}
-
-fn list_segment_keys(script: &Script) -> Vec<String> {
-    let keys = script.cluster.store().list_keys().into_iter();
-    keys.filter(|key| key.starts_with("archive/") && key.contains("/log/")).collect()
 }
 
 #[test]
@@ -220,7 +226,15 @@ fn second_recovery_does_not_revive_a_vm_that_a_rollback_gave_up() {
 
 /// The rollback continues on the first VM, and gives up its successor with the value 2.
 #[test]
-fn second_recovery_keeps_the_unsaved_older_vm_on_which_a_rollback_continued() {
+fn second_recovery_keeps_the_older_vm_on_which_a_rollback_continued() {
+    for (is_discarded_vm_stored, is_kept_vm_saved) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        check_kept_older_vm(is_discarded_vm_stored, is_kept_vm_saved);
+    }
+}
+
+fn check_kept_older_vm(is_discarded_vm_stored: bool, is_kept_vm_saved: bool) {
     let read_value = async |script: &Script| {
         let cluster = &script.cluster;
         script.create_idle_session(9).await;
@@ -239,6 +253,9 @@ fn second_recovery_keeps_the_unsaved_older_vm_on_which_a_rollback_continued() {
         script.resume_on_host(1).await.unwrap();
         script.write_value(2).await;
         assert_eq!(cluster.get_vms(2).get_vms().len(), 1, "the retirement is in the tail");
+        if is_discarded_vm_stored {
+            store_unarchived_checkpoint(script).await;
+        }
         lose_replicas(script).await;
         cluster.kill_node(HOST);
         // This keeps the first VM from being saved and destroyed.
@@ -246,6 +263,11 @@ fn second_recovery_keeps_the_unsaved_older_vm_on_which_a_rollback_continued() {
         script.restore_backup(create_backup(script)).await;
         assert_eq!(script.read_with_consent().await, AfterConsent(1));
         script.write_value(3).await;
+        if is_kept_vm_saved {
+            cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
+            script.save_checkpoint().await;
+            cluster.cut_power(Node::Host(2));
+        }
         lose_replicas(script).await;
         cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
         restart_node(script, Node::Host(2));
@@ -292,7 +314,7 @@ fn archive_that_lacks_a_position_of_a_host_or_of_the_backup_is_refused() {
         let read_value = async |script: &Script| {
             let (cluster, store) = (&script.cluster, script.cluster.store());
             script.create_idle_session(1).await;
-            let segment_count = list_segment_keys(script).len();
+            let segment_count = script.list_segment_keys().len();
             script.write_value(2).await;
             script.evict_session().await;
             let backup = match source_name {
@@ -300,7 +322,7 @@ fn archive_that_lacks_a_position_of_a_host_or_of_the_backup_is_refused() {
                 _ => create_backup(script),
             };
             lose_replicas(script).await;
-            let hidden_keys = list_segment_keys(script).split_off(segment_count);
+            let hidden_keys = script.list_segment_keys().split_off(segment_count);
             for key in &hidden_keys {
                 store.damage_object(key, ObjectDamage::Missing);
             }
@@ -322,12 +344,16 @@ fn archive_that_lacks_a_position_of_a_host_or_of_the_backup_is_refused() {
 
 #[test]
 fn damaged_segment_is_refused_until_the_operator_allows_the_importer() {
+    [0, 1].into_iter().for_each(check_damaged_segment);
+}
+
+fn check_damaged_segment(successor_count: usize) {
     let read_value = async |script: &Script| {
         let cluster = &script.cluster;
         let backup = script.client.export_backup().await.unwrap();
         script.create_idle_session(1).await;
         lose_replicas(script).await;
-        let key = list_segment_keys(script).into_iter().nth_back(1).unwrap();
+        let key = script.list_segment_keys().into_iter().nth_back(successor_count).unwrap();
         cluster.store().damage_object(&key, ObjectDamage::InvertedByte(20));
         cluster.restore_backup(backup);
         let message = script.get_recovery_message().await;
@@ -365,4 +391,24 @@ fn store_without_conditional_puts_needs_the_statement_that_the_former_replicas_a
         script.read_with_consent().await
     };
     assert_result(None, read_value, Current(2));
+}
+
+#[test]
+fn incomplete_upload_that_was_never_confirmed_does_not_replace_the_archived_snapshot() {
+    let read_value = async |script: &Script| {
+        script.create_idle_session(1).await;
+        script.set_archive_stalled(true).await;
+        script.resume_on_host(1).await.unwrap();
+        script.write_value(2).await;
+        let keys = store_unarchived_checkpoint(script).await;
+        script.cluster.cut_power(HOST);
+        lose_replicas(script).await;
+        script
+            .cluster
+            .store()
+            .remove_object(keys.iter().find(|key| key.ends_with(".pack")).unwrap());
+        script.restore_backup(create_backup(script)).await;
+        script.read_with_consent().await
+    };
+    assert_result(None, read_value, AfterConsent(1));
 }

@@ -36,7 +36,7 @@ pub(crate) struct Script {
 }
 
 /// Returns the result of `steps` for each seed. The monitor's findings do not count, because the
-/// scripts leave its fault model.
+/// scripts leave its fault model. `SANDPLANE_PRINT_TIMELINE=1` prints the events of each run.
 pub(crate) fn run_script<T>(
     planted_bug: Option<&str>,
     steps: impl AsyncFn(&Script) -> T,
@@ -63,8 +63,11 @@ pub(crate) fn run_script_with_config<T>(
     config: ClusterConfig,
     steps: impl AsyncFn(&Script) -> T,
 ) -> Vec<T> {
-    let options =
-        RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
+    let options = RunOptions {
+        planted_bug: planted_bug.map(str::to_owned),
+        records_timeline: std::env::var_os("SANDPLANE_PRINT_TIMELINE").is_some(),
+        ..RunOptions::default()
+    };
     let run_seed = |seed| {
         let mut result = None;
         let simulation = ClusterSimulation::new(seed, config.clone(), &options).unwrap();
@@ -76,6 +79,7 @@ pub(crate) fn run_script_with_config<T>(
             let script = Script { cluster: cluster.clone(), client, id: "s".parse().unwrap() };
             result = Some(steps(&script).await);
         });
+        report.timeline.iter().for_each(|entry| println!("seed {seed} {entry}"));
         result.unwrap_or_else(|| panic!("seed {seed}: {:?}", report.violations))
     };
     (0..SEED_COUNT).map(run_seed).collect()
@@ -141,6 +145,11 @@ impl Script {
 
     pub(crate) fn find_key(&self, condition: impl Fn(&String) -> bool) -> String {
         self.cluster.store().list_keys().into_iter().find(condition).unwrap()
+    }
+
+    pub(crate) fn list_segment_keys(&self) -> Vec<String> {
+        let keys = self.cluster.store().list_keys().into_iter();
+        keys.filter(|key| key.starts_with("archive/") && key.contains("/log/")).collect()
     }
 
     pub(crate) async fn get_session(&self) -> Session {

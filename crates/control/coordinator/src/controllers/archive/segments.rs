@@ -9,6 +9,7 @@ use sandplane_testpoint::record_coverage;
 use super::exchange::announce_end;
 use super::{Archiver, compare_last_commands, get_known_end};
 use crate::archive_progress::ArchiveCondition;
+use crate::log_comparison::ComparisonStage;
 
 const MAX_SEGMENT_BYTES: usize = 1 << 20;
 
@@ -22,6 +23,10 @@ pub(super) enum WriteError {
     Marker(#[from] StoreError),
     #[error("the object store lacks the marker of timeline {0}; check the endpoint and bucket")]
     MarkerMissing(TimelineId),
+    #[error(
+        "only a base can continue the archive, and the log has not been checked for lost commands yet"
+    )]
+    Uncompared,
     #[error(
         "the archive has commands up to index {0} that the replicas' disks have lost; recover the cluster"
     )]
@@ -88,8 +93,11 @@ impl Archiver<'_> {
         if !self.engine.has_marker(timeline).await? {
             return Err(WriteError::MarkerMissing(timeline));
         }
-        let (mut end, is_condition_enforced) =
-            futures::try_join!(self.archive.find_end(), self.archive.probe_condition())?;
+        let is_compared = self.cluster.get_comparison_stage() == ComparisonStage::Finished;
+        let (mut end, is_condition_enforced) = futures::try_join!(
+            self.archive.find_end_past_damage(),
+            self.archive.probe_condition()
+        )?;
         if !is_condition_enforced {
             tracing::warn!(
                 "the object store ignores If-None-Match, so a recovery cannot fence these replicas"
@@ -97,10 +105,18 @@ impl Archiver<'_> {
         }
         if let Some(end) = end
             && self.is_log_prefix(timeline, &end).await?
+            && !end.is_damaged()
             && (end.is_sealed() || (!needs_base && self.archive.has_base(&end).await?))
         {
             self.announce_end(end);
             return Ok(());
+        }
+        // The base of a log that has lost commands would replace their only copy.
+        if end.is_some_and(|end| end.position.timeline == timeline && !end.is_opening()) {
+            if !is_compared {
+                return Err(WriteError::Uncompared);
+            }
+            self.cluster.replica.read_barrier().await?;
         }
         if end.is_some_and(|end| end.position.timeline < timeline) {
             end = Some(self.archive.open_timeline(end.as_ref(), timeline).await?);

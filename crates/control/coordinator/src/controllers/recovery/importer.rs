@@ -239,7 +239,7 @@ pub(crate) async fn list_session(
     Ok(listed)
 }
 
-/// Lists a recovered session, or one with an unrecorded capture, again if
+/// Lists a session whose saves the recovery may lack, or one with an unrecorded capture, again if
 /// a resume with `options` would accept its state or find it dead.
 /// A manifest that the recovery's listing omitted would otherwise be collected after the rollback.
 /// Before an acceptance it also voids the tombstones that may still arrive from the lost cluster.
@@ -252,7 +252,8 @@ pub(crate) async fn prepare_recovered_session(
         true => read_recovered_state(node).await?.get_session(id),
         false => node.read(|state| state.get_session(id)),
     };
-    let session = session.filter(|it| it.is_unverified() || it.get_unrecorded_capture().is_some());
+    let session = session
+        .filter(|session| session.needs_search() || session.get_unrecorded_capture().is_some());
     let Some(session) = session else { return Ok(()) };
     let is_accepted = options.allow_rollback && options.epoch == Some(session.epoch());
     let prepare = async {

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::select;
-use sandplane_lifecycle::{ClusterState, Host, LeaseState, RecoveryCommand, Refusal};
+use futures::future::{Either, maybe_done, select};
+use sandplane_lifecycle::{ClusterState, Host, LeaseState, LogIndex, RecoveryCommand, Refusal};
 use sandplane_protocol::node::LogPosition;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_protocol::{ApiError, ErrorCode};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 use serde::{Deserialize, Serialize};
 
 use super::evidence::collect_evidence;
@@ -26,6 +26,8 @@ use crate::peers::PeerQuery;
 
 const HOST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for which commands wait for the archive's end, once the hosts are compared.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
 
 /// Asks how far a replica or its peers have compared the log.
 #[derive(Serialize, Deserialize)]
@@ -89,20 +91,29 @@ async fn finish_comparison(node: &Node, restart_count: u64) {
     let config = &node.config.replica;
     let peer_urls = config.peers.iter().filter(|(id, _)| **id != config.id).map(|(_, url)| url);
     let follow_peers = futures::future::join_all(Vec::from_iter(peer_urls.map(follow_peer)));
-    let compare_hosts = async {
-        compare_with_hosts(node).await;
-        advance(ComparisonStage::Archive);
-    };
-    let compare_archive = async {
+    let mut compare_archive = pin!(maybe_done(async {
         // A peer that has kept running usually ends the comparison within this delay.
         node.runtime.sleep(HOST_POLL_INTERVAL).await;
         while let Err(error) = compare_with_archive(node).await {
             tracing::warn!(%error, "cannot compare the log with the archive");
             node.runtime.sleep(ARCHIVE_POLL_INTERVAL).await;
         }
-    };
+    }));
     let compare = async {
-        futures::join!(compare_hosts, compare_archive);
+        while node.get_comparison_stage() == ComparisonStage::Hosts {
+            let mut compare_hosts = pin!(compare_with_hosts(node));
+            if let Either::Right(_) = select(&mut compare_hosts, &mut compare_archive).await {
+                compare_hosts.await;
+            }
+            let comparison = node.runtime.timeout(DEFERRAL_DELAY, &mut compare_archive);
+            if comparison.await.is_ok() || defer_comparison(node).await.is_ok() {
+                advance(ComparisonStage::Archive);
+            }
+        }
+        compare_archive.await;
+        while finish_deferred_comparison(node).await.is_err() {
+            node.runtime.sleep(HOST_POLL_INTERVAL).await;
+        }
         advance(ComparisonStage::Finished);
     };
     let work = async { futures::join!(follow_peers, compare) };
@@ -151,7 +162,40 @@ fn is_position_lost(node: &Node, state: &ClusterState, position: &LogPosition) -
         || state.detect_lost_log(&identity.host, identity.incarnation, *applied_index).is_some()
 }
 
+/// Commits the index of the last command, after which the archive must have none.
+async fn defer_comparison(node: &Node) -> Result<(), ApiError> {
+    let state = node.read_linearizable(Clone::clone).await?;
+    if node.get_comparison_stage() > ComparisonStage::Hosts
+        || state.get_archived_timeline().is_none()
+        || state.recovery_phase().is_some()
+        || is_bug_planted("r14_compaction_hides_lost_log")
+    {
+        return Ok(());
+    }
+    let applied_index = node.replica.get_status().applied_index;
+    let last_id = node.replica.find_last_command_id(applied_index);
+    let indexes = (0..=applied_index.0).rev().map(LogIndex);
+    let has_last_id = |&index: &LogIndex| {
+        last_id.is_some() && node.replica.find_last_command_id(index) == last_id
+    };
+    let index = indexes.take_while(has_last_id).last();
+    let index = index.unwrap_or(state.get_confirmed_archive_index());
+    node.propose(RecoveryCommand::DeferComparison(index)).await.map(drop)
+}
+
+async fn finish_deferred_comparison(node: &Node) -> Result<(), ApiError> {
+    if let Some(index) = node.read_linearizable(ClusterState::get_uncompared_index).await?
+        && node.read(ClusterState::recovery_phase).is_none()
+    {
+        node.propose(RecoveryCommand::FinishComparison(index)).await?.ok();
+    }
+    Ok(())
+}
+
 async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
+    if is_bug_planted("r14_log_check_ignores_archive") {
+        return Ok(());
+    }
     let state = node.read_linearizable(Clone::clone).await?;
     let is_cluster_new = node.replica.has_joined_new_group()
         && !node.log_comparison.has_finished_before()
@@ -160,16 +204,18 @@ async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
         return Ok(());
     }
     let to_error = |cause: &dyn std::fmt::Display| ErrorCode::Unavailable.with_message(cause);
-    let end = get_archived_log(node).await.find_end().await.map_err(|error| to_error(&error))?;
-    if let Some(end) = end {
+    let end = get_archived_log(node).await.find_end_past_damage().await;
+    if let Some(end) = end.map_err(|error| to_error(&error))? {
         let position = end.position;
         let is_behind = |state: &ClusterState| {
-            let command_ids =
-                node.replica.find_last_command_id(position.index).zip(end.get_last_command_id());
+            let logged_id = node.replica.find_last_command_id(position.index);
+            let has_other_command = match logged_id.zip(end.get_last_command_id()) {
+                Some((logged_id, archived_id)) => logged_id != archived_id,
+                None => state.get_uncompared_index().is_some_and(|index| index < position.index),
+            };
             state.store_id() == Some(position.timeline)
                 && !end.is_opening()
-                && (position.index > node.replica.get_status().applied_index
-                    || command_ids.is_some_and(|(logged, archived)| logged != archived))
+                && (has_other_command || position.index > node.replica.get_status().applied_index)
         };
         if record_loss(node, "the archive", is_behind).await?.store_id() < Some(position.timeline) {
             return Err(to_error(&format_args!(

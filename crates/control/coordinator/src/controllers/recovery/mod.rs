@@ -116,7 +116,7 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
         let stage @ (phase, floor, former_lease_duration) = get_stage();
         if phase.is_none() && former_lease_duration.is_none() {
             // Release e5be025f only recorded the loss.
-            if node.read(ClusterState::is_log_lost) {
+            if node.read(|state| state.is_log_lost() && state.has_version5_rules()) {
                 node.propose(RecoveryCommand::RecordLostLog(floor)).await.ok();
             }
             importer::confirm_store_for_adopted_vms(node).await;

@@ -196,9 +196,15 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
     }
     // One replica with a wrong setting must not choose the store.
     let addresses = find_replica_witnesses(node, engine).await?;
-    let end = get_archived_log(node).await.find_end().await?;
+    let end = get_archived_log(node).await.find_end_past_damage().await?;
+    // The hosts refuse an earlier timeline than theirs, which a lost archive no longer shows.
+    let marked_timeline = match state.recovery_phase() {
+        Some(_) => engine.find_latest_marker().await?,
+        None => None,
+    };
+    let archived_timeline = end.map(|end| end.position.timeline);
     let known_timelines =
-        [state.store_id(), state.get_abandoned_timeline(), end.map(|end| end.position.timeline)];
+        [state.store_id(), state.get_abandoned_timeline(), archived_timeline, marked_timeline];
     let timeline = generate_timeline(node, known_timelines.into_iter().flatten().max());
     record_coverage("store_bound");
     commit_timeline(node, &state, timeline, addresses, basis).await

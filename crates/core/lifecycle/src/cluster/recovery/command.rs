@@ -5,8 +5,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, EventCause, FoundManifest, RecoveryPhase, RecoveryStep, Refusal, ReplayStep,
-    RulesVersion, SearchResult, SessionId, SnapshotId,
+    ClusterState, EventCause, FoundManifest, LogIndex, RecoveryPhase, RecoveryStep, Refusal,
+    ReplayStep, RulesVersion, SearchResult, SessionId, SnapshotId,
 };
 
 /// A command of the recovery from a backup or a lost log.
@@ -42,6 +42,13 @@ pub enum RecoveryCommand {
     /// Advances the recovery from the archived log.
     #[tag(6)]
     Replay(ReplayStep),
+    /// Records that commands follow this index before the log has been compared with the archive. Raft
+    /// may compact the entries that this comparison needs.
+    #[tag(7)]
+    DeferComparison(LogIndex),
+    /// States that the comparison which was deferred at this index has found no loss.
+    #[tag(8)]
+    FinishComparison(LogIndex),
 }
 
 impl RecoveryCommand {
@@ -49,6 +56,15 @@ impl RecoveryCommand {
         match self {
             Self::Recover(step) => transaction.apply_recovery_step(step),
             Self::Replay(step) => transaction.apply_replay_step(step),
+            Self::DeferComparison(index) => {
+                let earlier_index = transaction.state.get_uncompared_index();
+                transaction.state.recovery.uncompared_index = earlier_index.or(Some(index));
+                Ok(())
+            }
+            Self::FinishComparison(index) => {
+                transaction.state.recovery.uncompared_index.take_if(|deferred| *deferred == index);
+                Ok(())
+            }
             Self::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),
             Self::RecordLateSearch { session, unix_millis, result } => {
                 transaction.record_late_search(&session, result, unix_millis)

@@ -6,14 +6,20 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Command, DeadReason, HostId, Incarnation, LogIndex, RecoveryCommand,
-    RecoveryPhase, Refusal, Session, SessionId, SnapshotId,
+    ClusterState, Command, DeadReason, HostId, Incarnation, LogIndex, RecoveryCommand, Refusal,
+    Session, SessionId, SnapshotId,
 };
 
 impl ClusterState {
     /// Returns whether a host or the store has shown that the log lacks committed commands.
     pub fn is_log_lost(&self) -> bool {
         self.recovery.lost_log_index.is_some()
+    }
+
+    /// Returns the index of [`RecoveryCommand::DeferComparison`], unless the archive is known to have a
+    /// later command of this log. Any later command that it has is then one that the log has lost.
+    pub fn get_uncompared_index(&self) -> Option<LogIndex> {
+        self.recovery.uncompared_index.filter(|&index| self.get_confirmed_archive_index() <= index)
     }
 
     /// Returns the value to which the latest restore raised the counters, or 0.
@@ -37,12 +43,6 @@ impl ClusterState {
             && !self.is_incarnation_before_restore(incarnation);
         (is_ahead && is_new && !is_bug_planted("r14_lost_log_is_ignored"))
             .then_some(Command::Recovery(RecoveryCommand::RecordLostLog(self.counter_floor)))
-    }
-
-    /// Refuses all but what hosts need to register and to raise their sessions' alarms.
-    pub(crate) fn is_refused_after_log_loss(&self, command: &Command) -> bool {
-        self.is_log_lost()
-            && !command.is_allowed_in(Some(RecoveryPhase::Adopting), self.rules_version)
     }
 }
 

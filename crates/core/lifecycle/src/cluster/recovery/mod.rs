@@ -28,11 +28,11 @@ pub(crate) use self::fields::{ClusterFields, HostFields, SessionFields};
 use super::session::transitions::validate_size;
 use super::transaction::Transaction;
 use super::{
-    ClusterState, Integrity, Lease, LeaseState, Refusal, RulesVersion, SavedSnapshot, SearchResult,
-    Session, SessionSpec, Template,
+    ClusterState, Lease, LeaseState, Refusal, RulesVersion, SearchResult, Session, SessionSpec,
+    Template,
 };
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, NetworkPolicy, SessionId, SessionNetwork,
+    Attempt, Epoch, Generation, Incarnation, NetworkPolicy, SessionId, SessionNetwork,
     SnapshotOrigin, SnapshotRef, VmSize,
 };
 
@@ -357,40 +357,6 @@ impl Transaction<'_> {
         }
         self.mark_unverified(&mut session);
         session
-    }
-
-    fn record_search_result(
-        &mut self,
-        id: &SessionId,
-        found: Option<FoundSnapshot>,
-        unix_millis: i64,
-    ) {
-        let found = found.filter(|found| validate_size(found.size).is_ok());
-        let Some(FoundSnapshot { snapshot, size, template }) = found else {
-            if let Some(mut session) = self.state.get_session(id).map(Arc::unwrap_or_clone) {
-                session.set_integrity(Integrity::Corrupt);
-                self.store_session(session);
-            }
-            return;
-        };
-        let mut session = self.get_recovered_session(id, size);
-        let is_recorded = session.saved().is_some_and(|saved| saved.snapshot == snapshot);
-        let is_changed = !is_recorded && session.deleted_at_epoch.is_none();
-        let Some(snapshot_id) = snapshot.snapshot_id().filter(|_| is_changed) else { return };
-        if snapshot_id.vm.0 > session.epoch.0 {
-            self.raise_epoch_alarm(&mut session, Epoch(snapshot_id.vm.0));
-        }
-        let template = template.and_then(|template| self.recover_template(template, size));
-        session.spec =
-            Arc::new(SessionSpec { size, template, ..SessionSpec::clone(&session.spec) });
-        session.saved = Some(Arc::new(SavedSnapshot {
-            id: snapshot_id,
-            snapshot,
-            unix_millis,
-            covered_index: LogIndex::default(),
-            integrity: Integrity::Intact,
-        }));
-        self.store_session(session);
     }
 
     /// Returns the template of a found snapshot, and registers it if its name is unused.
