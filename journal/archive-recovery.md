@@ -19,6 +19,45 @@ Only the last option was built; the others were rejected by reasoning.
   (seed 30 of the `restore` sweep). The timeline is now committed before the PUT, and an opening needs no new installation.
 - An ordering with a late tombstone failed once the importer stopped storing its counter floors. The search orders tombstones
   by them, so it stores them again.
+- The first run after the merge with the rules switch hung in every simulation, at no CPU: a temporary lock guard in a struct literal
+  lived until a later field took the same lock. `gdb` showed it at once.
+- A second import of one backup chose the same timeline generation as the first, because the archive that showed the first was gone. With a
+  lower nonce, hosts refused it for good. An import now also exceeds the markers in the bucket.
+- Found by reading: a rollback searched the store for every unverified session, although a replay has all confirmed saves. An unconfirmed upload that lacks
+  a pack could then replace the intact archived snapshot. Only sessions whose saves the recovery may lack are searched now.
+
+## A rollback that Raft's compaction hid
+
+The comparison after a joint restart matches the id of the archive's last command with the log. During a store outage leases must still be
+committed, so the log can pass the archive's end and be compacted. The id was then unknown, which counted as a match, and a base of the stale state
+replaced the archived one. `loss_is_found_although_raft_has_compacted_the_log_past_the_end_of_the_archive` shows it with 100 agent restarts.
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Commit nothing until the archive is read | No restarted agent could register during an outage |
+| Count an unknown id as a loss | An ordinary long outage with a restart would recover, and ask for consent if a host is away |
+| Compare terms | Rolled-back replicas use the same terms again |
+| Suspend Raft's snapshots until the comparison | The log is in memory, and an outage has no limit |
+| Commit the index of the last command before the restart | Chosen. It survives compaction and further restarts. It costs two commands, and only if the archive's end takes over 500 ms longer than the hosts' answers. |
+
+## A damaged last segment
+
+Running replicas know the archive's end, and never read it. After a joint restart they must, so a damaged last segment stopped all saves and VM starts until
+someone repaired it. The comparison now uses the last intact segment, and a base follows the damaged ones. That waits for the hosts' answers: a base of a rolled-back log
+would hide commands that a repair of the object can still bring back. What remains is a triple fault: the damage, all disks going back to within the damaged segments, and the
+silence of every host that saw a later command. A recovery never skips a segment, and nothing skips one that has an unknown format version.
+
+## Checks that changed with the mechanism
+
+| Former check | Now |
+|---|---|
+| `r14_log_check_ignores_silent_hosts`: the start hints of silent hosts are not read | `r14_log_check_ignores_archive`, with the archive as the only evidence. It went unnoticed at first, because any other host's commit index also shows the loss. |
+| `r14_rollback_skips_unrecorded_capture` | Gone. A snapshot is shown as saved only once its record is archived, so no confirmed capture is unrecorded. |
+| `r14_resume_precedes_log_check` in three orderings | In the one where only a host knows the loss. In the others the archive's comparison or a create's own wait is a second guard. |
+| `r14_discarded_capture_returns` after each kind of restart | After an import, since nothing else looks for captures. All orderings still assert the value. |
+| A kept older VM's checkpoint without the record hint | `second_recovery_keeps_the_older_vm_on_which_a_rollback_continued`, with each VM saved or not |
+| A damaged hint blocks no resume | `base_continues_an_archive_whose_last_segments_are_damaged` |
 
 ## Switches
 
