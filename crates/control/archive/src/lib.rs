@@ -7,6 +7,7 @@
 //! Every operation retries a few times and then fails. `docs/replication.md` describes the protocol.
 
 mod base;
+mod hidden;
 mod keys;
 mod reader;
 mod requests;

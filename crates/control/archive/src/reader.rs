@@ -11,7 +11,7 @@ use crate::keys::parse_sequence;
 use crate::segment::{Segment, SegmentKind};
 use crate::{Archive, ArchiveEnd, ArchiveError, Base};
 
-const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
+pub(crate) const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
 
 /// The result of applying the archive's commands.
 #[derive(Clone, Debug)]
@@ -22,7 +22,7 @@ pub struct Replay<M> {
     pub end: ArchiveEnd,
 }
 
-type StoredSegment = (ArchiveEnd, Vec<CommittedCommand>);
+pub(crate) type StoredSegment = (ArchiveEnd, Vec<CommittedCommand>);
 
 impl Archive {
     /// Returns a segment that was the last at some time during the call, or `None` without an archive.
@@ -200,7 +200,7 @@ impl Archive {
         self.read_segment_at(&self.keys.format_segment_key(sequence), sequence).await
     }
 
-    async fn read_segment_at(
+    pub(crate) async fn read_segment_at(
         &self,
         key: &str,
         sequence: u64,

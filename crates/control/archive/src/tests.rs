@@ -153,6 +153,33 @@ fn replay_survives_a_late_put_on_a_store_that_ignores_the_condition() {
 }
 
 #[test]
+fn commands_that_a_late_put_of_the_last_segment_has_hidden_are_restored() {
+    for is_base in [false, true] {
+        run_test(0, async |archive, store| {
+            store.set_condition_ignored(true);
+            let ends = fill_archive(&archive).await;
+            let keys = [10, 11].map(|sequence| archive.keys.format_segment_key(sequence));
+            let end = append_commands(&archive, &ends[9], 28, None).await.unwrap();
+            append_commands(&archive, &end, 29, None).await.unwrap();
+            let late_segments = keys.each_ref().map(|key| store.remove_object(key).unwrap());
+            let end = match is_base {
+                true => append_base(&archive, Some(&ends[9]), 31).await,
+                false => append_commands(&archive, &ends[9], 31, None).await,
+            };
+            append_commands(&archive, &end.unwrap(), 33, None).await.unwrap();
+            keys.iter()
+                .zip(late_segments)
+                .for_each(|(key, data)| drop(store.insert_object(key, data)));
+            assert_replay(&archive, 29).await;
+            for _ in 0..2 {
+                archive.restore_hidden_commands().await.unwrap();
+                assert_eq!(assert_replay(&archive, 33).await.end.position.sequence, 13);
+            }
+        });
+    }
+}
+
+#[test]
 fn opened_timeline_fences_the_former_writer_and_keeps_its_commands() {
     run_test(0, async |archive, _| {
         let ends = fill_archive(&archive).await;

@@ -273,6 +273,11 @@ impl SimStore {
         self.0.state.lock().is_condition_ignored = is_ignored;
     }
 
+    /// Returns the value of [`Self::set_condition_ignored`].
+    pub fn is_condition_ignored(&self) -> bool {
+        self.0.state.lock().is_condition_ignored
+    }
+
     /// Starts or ends the denial of every delete from `machine`.
     pub fn set_deletes_denied(&self, machine: &Machine, is_denied: bool) {
         set_membership(&mut self.0.state.lock().denied_deleters, machine.0.index, is_denied);

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sandplane_archive::Archive;
+use sandplane_archive::{Archive, ArchiveError};
 use sandplane_consensus::StateMachine;
 use sandplane_encoding::DecodeError;
-use sandplane_lifecycle::{ClusterState, Command, LogIndex, Term};
+use sandplane_lifecycle::{ClusterId, ClusterState, Command, LogIndex, Term};
 use sandplane_protocol::rpc::encode_message;
+use sandplane_runtime_sim::{SimStore, StoreConfig};
 use sandplane_testpoint::record_coverage;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,22 @@ impl Cluster {
         self.monitor().state.lock().log.keys().next_back().copied().unwrap_or_default()
     }
 
+    /// Returns the archive as a recovery would replay it. A store that needs a repair is copied first.
+    async fn open_archive_for_replay(&self, id: &ClusterId) -> Result<Archive, ArchiveError> {
+        let open =
+            |store: &SimStore| Archive::new(self.operator_runtime(), Arc::new(store.clone()), id);
+        if !self.config().is_condition_ignored {
+            return Ok(open(self.store()));
+        }
+        let copy =
+            SimStore::new(self.world(), StoreConfig::default()).expect("the default is valid");
+        for key in self.store().list_keys().iter().filter(|key| key.starts_with("archive/")) {
+            copy.insert_object(key, self.store().get_object(key).expect("the key was just listed"));
+        }
+        let archive = open(&copy);
+        archive.restore_hidden_commands().await.map(|()| archive)
+    }
+
     /// Compares the replay of the archived log with the committed commands.
     pub async fn check_archive(&self) -> Result<(), String> {
         let coordinators = self.list_replicas().filter_map(|node| self.get_coordinator(node));
@@ -73,7 +90,7 @@ impl Cluster {
         else {
             return Ok(());
         };
-        let archive = Archive::new(self.operator_runtime(), Arc::new(self.store().clone()), &id);
+        let archive = self.open_archive_for_replay(&id).await.map_err(|error| error.to_string())?;
         let replay = archive.load::<ReplayedLog>().await.map_err(|error| error.to_string())?;
         let replay = replay.filter(|replay| replay.end.position >= position);
         let replay = replay.ok_or_else(|| {

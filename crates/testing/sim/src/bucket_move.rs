@@ -33,11 +33,19 @@ impl Cluster {
         }
     }
 
-    /// Runs `fleet store open` until it succeeds.
+    /// Runs `fleet store open` until it succeeds, or follows its advice if a manifest is damaged.
     pub async fn open_timeline(&self) {
         let (client, timeline) =
             (self.create_client(self.operator_runtime()), self.wait_for_store_id().await);
         while let Err(error) = client.open_timeline_after(timeline).await {
+            if error.to_string().contains("lacks the saved snapshot")
+                && self.monitor().has_had_manifest_damage()
+            {
+                match client.abandon_timeline(timeline).await {
+                    Ok(_) => return,
+                    Err(_) => continue,
+                }
+            }
             assert!(error.code().is_none_or(|code| code.is_transient()), "{error}");
         }
     }

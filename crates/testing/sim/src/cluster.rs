@@ -56,6 +56,8 @@ impl Cluster {
         world.network().configure(|network| *network = config.network.clone());
         let store = SimStore::new(&world, config.store.clone())?;
         let wrong_store = SimStore::new(&world, config.store.clone())?;
+        store.set_condition_ignored(config.is_condition_ignored);
+        wrong_store.set_condition_ignored(config.is_condition_ignored);
         let add_machine = |node: Node| {
             let drift = config.clock_drifts_ppm.get(&node).copied();
             let clock_drift_ppm = drift.unwrap_or(config.machine.clock_drift_ppm);

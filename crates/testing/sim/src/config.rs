@@ -29,6 +29,8 @@ pub struct ClusterConfig {
     pub sweep_interval: Duration,
     /// Number of segments between the bases of the archived log.
     pub segments_per_base: u64,
+    /// Whether the stores ignore `If-None-Match`.
+    pub is_condition_ignored: bool,
     /// Minimum time for which a deleted session keeps its record.
     pub deleted_retention: Duration,
     /// See [`sandplane_coordinator::CoordinatorConfig::awaits_activations`].
@@ -85,6 +87,7 @@ impl Default for ClusterConfig {
             tuning: Tuning::default(),
             segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
+            is_condition_ignored: false,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
             awaits_activations: false,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,

@@ -7,8 +7,8 @@ use sandplane_lifecycle::{DeadReason, HostId, HostState, Session, SessionId, Ses
 
 use crate::foreign::is_foreign;
 use crate::monitor::{
-    Finding, MonitorState, SessionTruth, find_activated_vm, find_intent, parse_session_key,
-    parse_writer, require,
+    Finding, MonitorState, SessionTruth, VmTruth, find_activated_vm, find_intent,
+    parse_session_key, parse_writer, require,
 };
 use crate::{Cluster, ClusterConfig, Node};
 
@@ -176,12 +176,30 @@ impl Cluster {
         let is_given_up = record.is_rollback_required()
             || matches!(record.dead_reason(), Some(DeadReason::HostLost | DeadReason::VmUnsavable));
         require!(
-            !is_given_up || vm.is_some_and(|vm| vm.is_lost() || self.has_endless_fault(vm.host)),
+            !is_given_up
+                || vm.is_some_and(|vm| vm.is_lost()
+                    || self.has_endless_fault(vm.host)
+                    || self.has_lost_page_of_misdirected_upload(vm, record)),
             P4,
             "needless_loss",
             "the session is {state} without its VM at the settling bound, but the VM is intact"
         );
         Ok(())
+    }
+
+    /// Returns whether `vm` has lost a page, and its host has stored a snapshot after the saved one in the
+    /// wrong store. The host tries to repair the page from that, so the VM is unsavable but does not crash.
+    fn has_lost_page_of_misdirected_upload(&self, vm: &VmTruth, record: &Session) -> bool {
+        let is_misdirected = |key: &String| {
+            key.ends_with(".manifest")
+                && parse_session_key(key) == Some((record.id().clone(), vm.key.vm))
+                && parse_writer(key) > record.saved_id()
+                && self.store().get_object(key).is_none()
+        };
+        vm.process
+            .as_ref()
+            .is_some_and(|process| process.get_lost_pages().iter().any(|pages| !pages.is_empty()))
+            && self.get_wrong_store().list_keys().iter().any(is_misdirected)
     }
 
     /// Returns the VMs that have a process or files on an enabled host, with that host's number.

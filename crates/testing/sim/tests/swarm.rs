@@ -19,7 +19,7 @@ fn short_sweep_passes_and_matches_single_runs() {
     assert!(reports.iter().map(|report| report.seed).eq(0..24));
     for report in &reports {
         assert_eq!(report.violations, [], "seed {}", report.seed);
-        assert!(report.settling_seconds.is_some());
+        assert!(report.settling_seconds.is_some() || Plan::generate(report.seed).has_recoveries);
     }
     for name in ["client_answers_verified", "objects_collected", "rollback_completed"] {
         assert!(reports.iter().any(|report| report.coverage.contains_key(name)), "{name}");

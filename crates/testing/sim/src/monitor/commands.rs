@@ -138,6 +138,11 @@ impl Monitor {
                     Some(id),
                     self.check_recovered_session(cluster, truth, Some(record)),
                 );
+                if committed.recovery_phase().is_none()
+                    && committed.get_former_lease_duration().is_none()
+                {
+                    self.report_result(Some(id), check_running_vms(truth, Some(record)));
+                }
                 continue;
             }
             let records = (change.previous, record);

@@ -61,7 +61,10 @@ impl Monitor {
             }
             _ => {}
         }
-        self.report_result(session, check_object_change(truth.as_deref(), key, event));
+        // The replay of the archive is checked instead.
+        if !(key.starts_with("archive/") && self.store.is_condition_ignored()) {
+            self.report_result(session, check_object_change(truth.as_deref(), key, event));
+        }
         if let Some(id) = session
             && let Some(truth) = state.sessions.get(id)
             && matches!(event, StoreEvent::Deleted { .. })

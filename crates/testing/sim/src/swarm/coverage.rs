@@ -79,6 +79,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "fault_wrong_store",
     "forgotten_vm_retired",
     "fork_repeated",
+    "former_writer_fenced",
     "guest_stopped_before_response",
     "guest_write_failed",
     "host_changes_coordinator",

@@ -2,7 +2,7 @@
 //!
 //! A run has these phases: startup; load with faults; settling, in some runs with nodes left dead;
 //! the end of all drains; an audit of every session; a guest that writes without requests; and the
-//! check for leaks.
+//! check for leaks. Some runs instead lose all replicas repeatedly, and recover.
 
 mod caches;
 mod coverage;
@@ -10,6 +10,7 @@ mod damage_allowance;
 mod drains;
 mod family;
 mod faults;
+mod former_writer;
 mod network;
 mod restore;
 mod settings;
@@ -38,6 +39,8 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Plan {
     /// The seed, which also drives scheduling, latencies and probabilistic faults.
     pub seed: u64,
+    /// Whether [`Self::run`] is [`Self::run_with_restore`].
+    pub has_recoveries: bool,
     /// The cluster.
     pub cluster: ClusterConfig,
     /// The load.
@@ -65,6 +68,9 @@ pub struct Plan {
 impl Plan {
     /// Runs the plan.
     pub fn run(&self, options: &RunOptions) -> RunReport {
+        if self.has_recoveries {
+            return self.run_with_restore(options);
+        }
         let simulation = ClusterSimulation::new(self.seed, self.cluster.clone(), options);
         simulation.expect("a generated store profile is valid").run(async |cluster| {
             cluster

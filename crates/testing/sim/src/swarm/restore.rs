@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientError};
+use sandplane_coordinator::RecoveryOptions;
 use sandplane_lifecycle::{DeadReason, LeaseState, SessionId, SessionState};
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::guest::Device;
@@ -16,6 +17,7 @@ use sandplane_workload::{RandomLoad, RandomLoadConfig, Recorder};
 
 use super::family::Family;
 use super::faults::generate_faults;
+use super::former_writer::spawn_former_writer;
 use super::{Plan, STARTUP_TIMEOUT};
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
 
@@ -46,12 +48,21 @@ impl Plan {
             let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
             let bound = 2 * expiry + self.compute_settling_bound();
             let family = Family::new(self, cluster);
+            let are_former_replicas_stopped = self.cluster.is_condition_ignored;
+            cluster.set_recovery_options(RecoveryOptions {
+                are_former_replicas_stopped,
+                ..RecoveryOptions::default()
+            });
+            let mut former_writers = Vec::new();
             let result = async {
                 for round in 0..rng.random_range(1..=MAX_RESTORE_COUNT) {
                     backups
                         .extend(self.run_load(cluster, &operator, &family, round, &mut rng).await);
                     cluster.repair_objects();
                     self.delete_any_session(cluster, &operator, &mut rng).await;
+                    if !are_former_replicas_stopped && rng.random() {
+                        former_writers.extend(spawn_former_writer(cluster, &mut rng).await);
+                    }
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;

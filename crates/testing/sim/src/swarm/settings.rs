@@ -19,6 +19,8 @@ use super::{Plan, family};
 use crate::{ClusterConfig, Node};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
+/// One of this many seeds loses all replicas.
+const RECOVERY_SEED_INTERVAL: u64 = 10;
 /// The stream of random numbers for a rolling upgrade.
 const UPGRADE_STREAM: u64 = 28_000;
 /// The stream of random numbers that decides whether sessions are forked.
@@ -66,6 +68,7 @@ impl Plan {
         let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
         Self {
             seed,
+            has_recoveries: seed % RECOVERY_SEED_INTERVAL == RECOVERY_SEED_INTERVAL - 1,
             load,
             has_family,
             client_count: rng.random_range(1..=5),
@@ -78,6 +81,7 @@ impl Plan {
             faults: generate_faults(seed, &cluster, FAULT_PHASE_DURATION),
             cluster: ClusterConfig {
                 segments_per_base: rng.draw_one(&[2, 16, cluster.segments_per_base]),
+                is_condition_ignored: rng.random_bool(0.15),
                 ..cluster
             },
         }

@@ -254,6 +254,7 @@ impl<'a> Replayer<'a> {
 
     async fn replay_to_end(&mut self) -> Result<ArchiveEnd, ReplayError> {
         let archive = get_archived_log(self.node).await;
+        archive.restore_hidden_commands().await?;
         let replay = match self.replay.take() {
             Some(mut replay) => archive.replay_further(&mut replay).await.map(|()| replay)?,
             None => archive.load().await?.ok_or(ReplayError::NoArchive)?,

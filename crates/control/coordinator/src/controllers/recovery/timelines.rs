@@ -32,8 +32,11 @@ pub(crate) enum MoveError {
     Unsealed(TimelineId),
     #[error("it lacks the seal of timeline {0}; copy the sealed bucket to it")]
     SealMissing(TimelineId),
-    #[error("it lacks the saved snapshot of {0}; finish the copy of the sealed bucket")]
-    SnapshotMissing(String),
+    #[error(
+        "it lacks the saved snapshot of {0}; finish the copy of the sealed bucket, or, if that \
+         lacks it too, run `fleet store open --abandon-timeline {1}`"
+    )]
+    SnapshotMissing(String, TimelineId),
     #[error(
         "its archived log continues in timeline {0}, so another cluster has used it; check the endpoint \
          and bucket, or give that cluster up with --abandon-timeline {0}"
@@ -76,7 +79,7 @@ pub(crate) async fn continue_sealed_timeline(
     if !end.is_some_and(|end| end.is_sealed() && end.position.timeline == timeline) {
         return Err(MoveError::SealMissing(timeline).into());
     }
-    check_newest_snapshots(node, state).await?;
+    check_newest_snapshots(node, state, timeline).await?;
     record_coverage("store_moved");
     commit_timeline(
         node,
@@ -155,7 +158,11 @@ async fn find_end_within(
     }
 }
 
-async fn check_newest_snapshots(node: &Node, state: &ClusterState) -> Result<(), BindingError> {
+async fn check_newest_snapshots(
+    node: &Node,
+    state: &ClusterState,
+    timeline: TimelineId,
+) -> Result<(), BindingError> {
     let engine = wait_for_engine(node).await;
     if !engine.read_cluster_marker().await? {
         return Err(BindingError::Missing("marker", state.store_id()));
@@ -177,7 +184,7 @@ async fn check_newest_snapshots(node: &Node, state: &ClusterState) -> Result<(),
                 SnapshotOrigin::Session { session, .. } => format!("session {session}"),
                 SnapshotOrigin::Template { name, .. } => format!("template {name}"),
             };
-            return Err(MoveError::SnapshotMissing(owner).into());
+            return Err(MoveError::SnapshotMissing(owner, timeline).into());
         }
     }
     Ok(())
