@@ -152,6 +152,10 @@ async fn find_end_within(
 ) -> Result<Option<ArchiveEnd>, BindingError> {
     match get_archived_log(node).await.find_end().await? {
         Some(end) if end.position.timeline > timeline => {
+            if node.read_linearizable(|state| state.is_timeline_replaced(timeline)).await? {
+                let message = "another request has opened a timeline first";
+                return Err(ErrorCode::Unavailable.with_message(message).into());
+            }
             Err(MoveError::LaterTimeline(end.position.timeline).into())
         }
         end => Ok(end),
