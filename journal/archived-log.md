@@ -30,7 +30,7 @@ runs from a commit until all three replicas count it as archived: `cargo test --
 | 1 | 156 ms | 275 ms | 592 |
 | 2 | 155 ms | 277 ms | 581 |
 
-That is one and a half times a PUT and a GET. Overlapping the GET with the next PUT would save about 13 ms at p50; it is not built. The lag
+That is one and a half times a PUT and a GET. These figures precede the overlap of the GET with the next PUT. The lag
 while a wave saturates the store has not been measured. An idle cluster writes two bases, 15 minutes apart, and then nothing.
 
 `idle-wave --reduced` with seed 1 went from 4.33 to 4.53 million simulator events, and the archive's own functions were 0.24% of the profile.
@@ -47,12 +47,42 @@ response's head no longer waits for the encoding, and a dropped duplicate stops 
 - The first version assumed that a store without the condition can only lose its last segment. A late PUT can replace any.
 - Refusing every unsealed change of address broke local clusters, whose store gets a new port at each start. They now abandon their timeline.
 - Moving `BindStore` to the legacy commands dropped its permission to apply during a recovery. The replay of released transitions caught that.
+- At 6 s of store latency a delete took 30 s, and the CLI gave up. I first blamed the fixed timeout of 10 s, which was indeed shorter
+  than a segment's PUT and GET, and then the segment in flight. The leader now creates each segment while it checks the previous one, which
+  cuts the worst wait from four requests to three, but the delete still took 30.1 s: its tombstone is three more requests. The archive
+  makes a delete final, so the reply now waits at most 5 s for the tombstone, and takes 23 s.
+- After `--abandon-timeline` of a sealed timeline, the recovered one had the same generation as the given-up successor. A host that had been
+  off refused it whenever its nonce was lower. Such a recovery now skips 1,000 generations.
+- `swarm` found three faults of `fleet store open`. It answered before the bucket had the new timeline, so an immediate recovery was refused (1 of
+  110 seeds with recoveries). A repeated request took its own timeline for another cluster's (1 of 1,100). A manifest that the sealed bucket lacks
+  too blocked it without advice (2 of 4,000).
+
+## A late PUT on a store that ignores the condition
+
+Two writers can create one segment with different numbers of commands. If the shorter PUT lands last, and that segment is the last, the archive
+ends before a confirmed command. Every segment has a copy under its hash, so nothing is gone.
+
+| Option | Verdict |
+|---|---|
+| Rely on the next write, which detects the replacement | The former state: no protection if the replicas are lost first |
+| Treat the longest copy as the end | Its fork can have a lower sequence number than the last key, so no opening can follow it |
+| Merge the copies in every replay | The end's index would not be that of its stored segment, which every comparison assumes |
+| **A recovery first appends the hidden commands** | Chosen. It reads only the copies that have a sibling, and can be repeated. |
+
+It relies on the listing of `copies/`. If that omits the copy, a host that knows the later index still refuses the recovery.
+
+## Why an abandonment does not wait for the hosts
+
+The plan was to let `--abandon-timeline` take effect once most hosts know the new timeline. That is not built, and no wait closes the gap.
+
+An abandoned bucket is unreachable, so it gets no seal, and only a host can tell a later recovery that it is outdated. That recovery asks every
+host that has a lease in the bucket's archive. One informed host refuses it, and one that is restarted or given up makes it require consent. So
+stale data needs every such host to keep its agent running and yet never hear of the new timeline. Take two runs in which all of them are silent from the
+abandonment on: in one they are dead, and in the other partitioned until that recovery. The cluster cannot tell the runs apart. If it waits,
+it never continues in the first; if a timeout or the operator ends the wait, it continues in the second. A host that is not silent learns the archived
+position with its next heartbeat, and no create or save completes without an informed host. So the wait would protect only the deletes, drains
+and templates of one heartbeat interval, against the loss of all replicas in that interval and a recovery from the wrong bucket.
 
 ## Limits
 
-- An abandoned bucket has no seal. A recovery from it is refused only by a host that knows the later timeline. An abandonment
-  takes effect at once, without waiting for most hosts to learn of it.
-- If all disks are rolled back, and Raft then compacts past the archive's end before any replica reaches the store, the writer cannot compare
-  the logs and adds a base. With the default tuning that takes over 50,000 commands.
-- On a store without the condition, a late PUT that replaces the last segment hides its commands until the next write.
-- While the last segment is damaged and no running replica knows it, nothing is archived. Deleting that object lets the replicas continue.
+- An abandoned bucket has no seal, so it must be deleted. A recovery from it is refused only by a host that knows the later timeline.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use sandplane_lifecycle::TimelineId;
+use sandplane_lifecycle::{ClusterState, TimelineId};
 use sandplane_protocol::json::JsonBody;
 use sandplane_protocol::store::{ExpectedTimeline, StoreStatus};
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -64,7 +64,8 @@ pub(super) async fn open_timeline(
     JsonBody(request): JsonBody<ExpectedTimeline>,
 ) -> Result<Json<StoreStatus>, ApiError> {
     let (timeline, state) = (parse_timeline(&request)?, read_recovered_state(&node).await?);
-    finish_change(&node, timelines::continue_sealed_timeline(&node, &state, timeline)).await
+    let open = timelines::continue_sealed_timeline(&node, &state, timeline);
+    finish_change(&node, wait_for_successor(&node, timeline, open)).await
 }
 
 /// Open a new timeline in the bucket that most replicas use, and give up what it lacks of the named one.
@@ -77,7 +78,21 @@ pub(super) async fn abandon_timeline(
     JsonBody(request): JsonBody<ExpectedTimeline>,
 ) -> Result<Json<StoreStatus>, ApiError> {
     let (timeline, state) = (parse_timeline(&request)?, read_recovered_state(&node).await?);
-    finish_change(&node, timelines::abandon_timeline(&node, &state, timeline)).await
+    let open = timelines::abandon_timeline(&node, &state, timeline);
+    finish_change(&node, wait_for_successor(&node, timeline, open)).await
+}
+
+/// Runs `open`, and waits until the bucket has a timeline after `former`, which a recovery needs.
+async fn wait_for_successor(
+    node: &Node,
+    former: TimelineId,
+    open: impl Future<Output = Result<(), BindingError>>,
+) -> Result<(), BindingError> {
+    open.await?;
+    if node.read(ClusterState::get_archived_timeline).is_some() {
+        node.archive.wait_for_end(|end| end.position.timeline > former).await;
+    }
+    Ok(())
 }
 
 fn parse_timeline(request: &ExpectedTimeline) -> Result<TimelineId, ApiError> {

@@ -131,3 +131,16 @@ fn backup_from_before_an_abandoned_move_is_recovered_in_the_first_bucket() {
     };
     assert_result(None, read_value, Value::Current(2));
 }
+
+#[test]
+fn bucket_is_recoverable_as_soon_as_it_is_opened() {
+    let read_value = async |script: &Script| {
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        script.cluster.seal_timeline().await;
+        script.cluster.open_timeline().await;
+        script.restore_backup(backup).await;
+        script.read_with_consent().await
+    };
+    assert_result(None, read_value, Value::Current(1));
+}
