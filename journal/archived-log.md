@@ -30,7 +30,7 @@ runs from a commit until all three replicas count it as archived: `cargo test --
 | 1 | 156 ms | 275 ms | 592 |
 | 2 | 155 ms | 277 ms | 581 |
 
-That is one and a half times a PUT and a GET. These figures precede the overlap of the GET with the next PUT. The lag
+That is one and a half times a PUT and a GET. With the GET overlapping the next PUT, the three seeds have 142 to 144 ms at p50 and 247 to 254 ms at p99, for 804 to 825 segments. The lag
 while a wave saturates the store has not been measured. An idle cluster writes two bases, 15 minutes apart, and then nothing.
 
 `idle-wave --reduced` with seed 1 went from 4.33 to 4.53 million simulator events, and the archive's own functions were 0.24% of the profile.

@@ -9,7 +9,6 @@ replicas have stored the hint and another host is healthy.
 **Cause.** The VM is activated first, and an activated VM cannot move. `SnapshotEngine::store_rollback_hint` then needs that host's
 own link, also to read the replicas' hint, and has no timeout. A restore from the cache can end before the leader's probe of the store.
 
-**Open.** d8eb9020 stays, because the bug that it fixed returned stale data. Untried: let a rollback's host read the cluster marker before it reports `Restored`, so that the restore moves. That leaves
-only a link that fails after the report. Or let a replica that has stored the hint tell the host.
+**Fix.** The archived log replaces the hint. The replicas archive a rollback's activation, so its host needs no link to the store.
 
-**Test.** The case `data/rollback_stays_on_host_without_store` is an expected failure.
+**Test.** The case `data/rollback_stays_on_host_without_store`.
