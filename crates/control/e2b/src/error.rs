@@ -31,6 +31,8 @@ pub(crate) enum E2bError {
     /// It has the same words, for the same reason.
     #[error("a running sandbox {0} was not found: it is paused or dead")]
     NotRunning(SessionId),
+    #[error("signature is already expired")]
+    SignatureExpired,
     #[error("{0}")]
     GuestUnavailable(String),
 }
@@ -76,6 +78,11 @@ impl IntoResponse for E2bError {
             Self::Unsupported(_) => (StatusCode::NOT_IMPLEMENTED, json!("unsupported")),
             Self::AlreadyPaused(_) => (StatusCode::CONFLICT, json!("already_paused")),
             Self::SandboxNotFound(_) => (StatusCode::NOT_FOUND, json!(ErrorCode::NotFound)),
+            Self::SignatureExpired => {
+                // E2B's body has only these fields.
+                let body = json!({ "code": 401, "message": self.to_string() });
+                return (StatusCode::UNAUTHORIZED, Json(body)).into_response();
+            }
             Self::Paused(_) => (StatusCode::BAD_GATEWAY, json!("paused")),
             Self::NotRunning(_) | Self::GuestUnavailable(_) => {
                 (StatusCode::BAD_GATEWAY, json!(ErrorCode::Unavailable))

@@ -64,7 +64,7 @@ impl Adapter {
         request: Request,
     ) -> Result<Response, E2bError> {
         let (parts, mut body) = request.into_parts();
-        if path_prefix.is_empty() && parts.uri.path() == "/files" {
+        if path_prefix.is_empty() && parts.uri.path().starts_with("/files") {
             body = self.buffer_small_body(body).await;
         }
         let send = async |body, is_resume_required| {

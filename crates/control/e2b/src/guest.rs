@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use http::{HeaderMap, StatusCode, header};
 use sandplane_guest_agent::{
     AGENT_PORT, CALLER_FORWARDED_HOST, FORWARDED_AUTHORIZATION, FORWARDED_HOST, InitRequest,
-    is_streaming_call, refuse_stream,
+    METADATA_HEADER_PREFIX, METADATA_UPLOAD_PATH, is_streaming_call, refuse_stream,
 };
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
@@ -22,6 +22,7 @@ use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
 use crate::javascript::is_javascript_sdk;
 use crate::lifecycle::parse_id;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
+use crate::signature::SignedRequest;
 
 /// Answers the requests that name a sandbox, and passes on the others.
 pub(crate) async fn intercept_guest_request(
@@ -30,7 +31,12 @@ pub(crate) async fn intercept_guest_request(
     next: Next,
 ) -> Result<Response, E2bError> {
     let Some((port, id)) = find_target(request.headers(), &adapter.domain) else {
-        return Ok(next.run(request).await);
+        let Some(signed) = SignedRequest::parse(&request) else {
+            return Ok(next.run(request).await);
+        };
+        let id = adapter.find_signer(&signed).await?;
+        let result = adapter.serve_guest_request(&id, AGENT_PORT, request).await;
+        return result.map_err(E2bError::into_guest_error);
     };
     let port = port.map_or(Ok(AGENT_PORT), |text| {
         text.parse().map_err(|_| {
@@ -66,6 +72,16 @@ fn find_target<'a>(headers: &'a HeaderMap, domain: &str) -> Option<(Option<&'a s
     label.split_once('-').map(|(port, id)| (Some(port), id))
 }
 
+/// The sandbox of an earlier template has an agent that would store the file without its metadata.
+fn require_metadata_support(request: &mut Request) {
+    let has_metadata =
+        request.headers().keys().any(|name| name.as_str().starts_with(METADATA_HEADER_PREFIX));
+    if has_metadata && request.method() == http::Method::POST && request.uri().path() == "/files" {
+        let uri = format!("{METADATA_UPLOAD_PATH}?{}", request.uri().query().unwrap_or_default());
+        *request.uri_mut() = uri.parse().expect("the query is that of a valid URI");
+    }
+}
+
 impl Adapter {
     async fn serve_guest_request(
         &self,
@@ -77,7 +93,8 @@ impl Adapter {
         if let Err(error) = self.credentials.verify_token(request.headers(), id, scope)
             && (port == AGENT_PORT || !self.has_public_ports(id).await?)
         {
-            return Err(error.into());
+            let signed = SignedRequest::parse(&request).filter(|_| port == AGENT_PORT);
+            self.verify_signature(id, &signed.ok_or(error)?)?;
         }
         if port == AGENT_PORT && request.uri().path() == "/health" {
             return self.check_health(id).await;
@@ -95,6 +112,9 @@ impl Adapter {
         }
         if port == AGENT_PORT && request.uri().path() == INPUT_STREAM_PATH {
             request = allow_pauses(request, self.runtime.clone());
+        }
+        if port == AGENT_PORT {
+            require_metadata_support(&mut request);
         }
         let path_prefix = if port == AGENT_PORT { String::new() } else { format!("/ports/{port}") };
         self.forward_request(id, &path_prefix, request).await

@@ -14,12 +14,14 @@ mod input_stream;
 mod javascript;
 mod lifecycle;
 mod listing;
+mod metrics;
 mod network;
 mod options;
 mod python;
 mod response_length;
 mod sandbox;
 mod session_cache;
+mod signature;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +42,7 @@ use crate::credentials::Credentials;
 use crate::error::E2bError;
 pub use crate::python::is_python_stream;
 use crate::session_cache::SessionCache;
+use crate::signature::SearchLimit;
 
 struct Adapter {
     runtime: Runtime,
@@ -50,6 +53,7 @@ struct Adapter {
     cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
     sessions: Arc<SessionCache>,
     confirmations: PendingConfirmations,
+    search_limit: SearchLimit,
 }
 
 /// What an adapter keeps when a reload replaces its router. Clones share it.
@@ -75,6 +79,7 @@ pub fn create_router(
         cpu_counts: Mutex::default(),
         sessions: state.sessions,
         confirmations: state.confirmations,
+        search_limit: SearchLimit::default(),
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))
@@ -86,6 +91,7 @@ pub fn create_router(
         .route("/sandboxes/{id}", get(lifecycle::get_sandbox))
         .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
         .route("/v2/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
+        .route("/sandboxes/{id}/metrics", get(metrics::list_metrics))
         .route("/sandboxes/{id}/network", put(network::update_network))
         .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))
         .route_layer(from_fn_with_state(adapter.clone(), credentials::require_api_key))

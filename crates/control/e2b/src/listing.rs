@@ -1,5 +1,6 @@
-//! `GET /v2/sandboxes`: a filtered scan of the sessions, in order of id.
+//! `GET /v2/sandboxes`: a filtered scan of the sessions, in order of their creation.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -21,6 +22,15 @@ use crate::sandbox::{SandboxState, get_start_time, get_state, get_visible_metada
 const MAX_PAGE_SIZE: usize = 100;
 const SCAN_PAGE_SIZE: u32 = 1000;
 
+#[derive(Default, PartialEq, Deserialize)]
+enum Order {
+    #[serde(rename = "asc")]
+    Ascending,
+    #[default]
+    #[serde(rename = "desc")]
+    Descending,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 struct ListQuery {
@@ -30,16 +40,16 @@ struct ListQuery {
     state: String,
     template: Option<TemplateName>,
     started_after: Option<Timestamp>,
-    order: Option<String>,
+    order: Order,
     limit: Option<usize>,
-    next_token: Option<SessionId>,
+    next_token: Option<String>,
 }
 
 fn reject_query(error: impl std::fmt::Display) -> ApiError {
     ErrorCode::InvalidRequest.with_message(format_args!("invalid query: {error}"))
 }
 
-fn parse_query<T: DeserializeOwned>(text: &str) -> Result<T, ApiError> {
+pub(crate) fn parse_query<T: DeserializeOwned>(text: &str) -> Result<T, ApiError> {
     serde_urlencoded::from_str(text).map_err(reject_query)
 }
 
@@ -66,30 +76,53 @@ pub(crate) async fn list_sandboxes(
     RawQuery(query): RawQuery,
 ) -> Result<Response, E2bError> {
     let query: ListQuery = parse_query(&query.unwrap_or_default())?;
-    if query.order.is_some() {
-        return Err(E2bError::Unsupported("the option order; sandboxes are listed by id".into()));
-    }
     let limit = query.limit.unwrap_or(MAX_PAGE_SIZE).clamp(1, MAX_PAGE_SIZE);
     let is_match = create_filter(&query, adapter.get_time())?;
-    let mut scan = ListSessions {
-        limit: Some(SCAN_PAGE_SIZE),
-        cursor: query.next_token.clone(),
-        ..Default::default()
-    };
-    let mut matches = Vec::new();
-    loop {
-        let page = adapter.client.list_sessions(&scan).await?;
-        matches.extend(page.sessions.into_iter().filter(&is_match));
-        scan.cursor = page.next_cursor;
-        if matches.len() > limit || scan.cursor.is_none() {
-            break;
-        }
-    }
-    let next_token =
-        (matches.len() > limit).then(|| [("x-next-token", matches[limit - 1].id.to_string())]);
+    let previous_key = query.next_token.as_deref().map(parse_token).transpose()?;
+    let mut page = BTreeMap::new();
+    adapter
+        .scan_sessions(|session| {
+            let time = get_start_time(&session).as_nanosecond();
+            let key =
+                (if query.order == Order::Ascending { time } else { -time }, session.id.clone());
+            if is_match(&session) && previous_key.as_ref().is_none_or(|previous| key > *previous) {
+                page.insert(key, session);
+            }
+            // One more than `limit` shows that there is a next page.
+            if page.len() > limit + 1 {
+                page.pop_last();
+            }
+            true
+        })
+        .await?;
+    let last_key = page.keys().nth(limit - 1).filter(|_| page.len() > limit);
+    let next_token = last_key.map(|(time, id)| [("x-next-token", format!("{time}_{id}"))]);
     let mut sandboxes = Vec::new();
-    for session in matches.iter().take(limit) {
+    for session in page.values().take(limit) {
         sandboxes.push(adapter.describe_sandbox(session).await?);
     }
     Ok((next_token, Json(sandboxes)).into_response())
+}
+
+/// Returns the sort key of the previous page's last sandbox.
+fn parse_token(text: &str) -> Result<(i128, SessionId), ApiError> {
+    let key = text.split_once('_').and_then(|(time, id)| time.parse().ok().zip(id.parse().ok()));
+    key.ok_or_else(|| reject_query(format_args!("nextToken {text:?} is not from a listing")))
+}
+
+impl Adapter {
+    /// Passes each session to `visit_session`, in order of id, until that returns false.
+    pub(crate) async fn scan_sessions(
+        &self,
+        mut visit_session: impl FnMut(Session) -> bool,
+    ) -> Result<(), E2bError> {
+        let mut scan = ListSessions { limit: Some(SCAN_PAGE_SIZE), ..Default::default() };
+        loop {
+            let page = self.client.list_sessions(&scan).await?;
+            scan.cursor = page.next_cursor;
+            if !page.sessions.into_iter().all(&mut visit_session) || scan.cursor.is_none() {
+                return Ok(());
+            }
+        }
+    }
 }

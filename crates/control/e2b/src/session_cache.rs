@@ -33,6 +33,10 @@ impl SessionCache {
         sessions.insert(session.id.clone(), session.clone());
     }
 
+    pub(crate) fn list_ids(&self) -> Vec<SessionId> {
+        self.0.lock().keys().cloned().collect()
+    }
+
     pub(crate) fn remove_session(&self, id: &SessionId) {
         self.0.lock().remove(id);
     }

@@ -21,6 +21,7 @@ mod error;
 mod files;
 mod image_environment;
 mod login_shell;
+mod metrics;
 mod oom_score;
 mod ports;
 mod process;
@@ -41,6 +42,7 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
+use parking_lot::Mutex;
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,9 @@ use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connection::AgentListener;
 use crate::environment::Environment;
 use crate::error::{AgentError, Code};
+use crate::files::PolledWatchers;
+use crate::metrics::MetricHistory;
+pub use crate::metrics::MetricSample;
 pub use crate::oom_score::protect_from_oom_killer;
 use crate::process::ProcessTable;
 use crate::state_directory::StateDirectory;
@@ -56,7 +61,7 @@ use crate::state_directory::StateDirectory;
 /// The loopback port of the agent, which E2B's SDKs also name in their requests.
 pub const AGENT_PORT: u16 = 49983;
 /// The version of E2B's guest protocol. The SDKs choose features by it.
-pub const PROTOCOL_VERSION: &str = "0.5.7";
+pub const PROTOCOL_VERSION: &str = "0.6.4";
 /// Set on every response, which distinguishes it from the error of a proxy.
 pub const VERSION_HEADER: HeaderName = HeaderName::from_static("sandplane-guest-agent");
 /// Carries `Authorization` past the proxies, which use that header for their own tokens.
@@ -75,6 +80,10 @@ pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-c
 pub const REPLAY_OFFSET_HEADER: HeaderName = HeaderName::from_static("sandplane-replay-offset");
 /// Set on a download without `Content-Length`: the size of the file at its start, if that is known.
 pub const FILE_SIZE_HEADER: HeaderName = HeaderName::from_static("sandplane-file-size");
+/// An upload's header `x-metadata-KEY` sets that key of the file's metadata.
+pub const METADATA_HEADER_PREFIX: &str = "x-metadata-";
+/// The same as `POST /files`. An agent that would ignore an upload's metadata refuses this path.
+pub const METADATA_UPLOAD_PATH: &str = "/files/with-metadata";
 
 /// Body of `POST /init`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,6 +105,8 @@ struct Agent {
     state_directory: StateDirectory,
     environment: Environment,
     processes: Arc<ProcessTable>,
+    watchers: PolledWatchers,
+    metrics: Arc<Mutex<MetricHistory>>,
 }
 
 /// Recovers the state of earlier agents, and creates the routes. `root` contains `etc/passwd`,
@@ -109,10 +120,13 @@ pub fn create_router(root: &Path, store: Option<CommandStore>) -> io::Result<Rou
         environment: Environment::new(root, state_directory.clone()),
         state_directory,
         processes: ProcessTable::new(store)?,
+        watchers: PolledWatchers::default(),
+        metrics: MetricHistory::start(),
     };
     Ok(Router::new()
         .route("/health", get(StatusCode::NO_CONTENT))
         .route("/init", post(extend_environment))
+        .route("/metrics", get(metrics::list_samples))
         .route("/ports/{port}/", any(ports::forward_request))
         .route("/ports/{port}/{*path}", any(ports::forward_request))
         .merge(process::create_router())

@@ -274,11 +274,14 @@ async fn list_filters_and_pages_and_an_idempotency_key_creates_one_sandbox() {
     assert_eq!(list_page("metadata=k%252520y%3Da%252526b").await, (vec![get_id(&first)], None));
     assert_eq!(list_page("state=paused").await, (vec![get_id(&second)], None));
     assert_eq!(list_page("template=other").await, (vec![], None));
-    let (first_page, token) = list_page("state=running,paused&limit=1").await;
-    let (last_page, token) = list_page(&format!("limit=1&nextToken={}", token.unwrap())).await;
-    let mut expected = vec![get_id(&first), get_id(&second)];
-    expected.sort();
-    assert_eq!(([first_page, last_page].concat(), token), (expected, None));
+    for (query, expected) in
+        [("state=running,paused", [&second, &first]), ("order=asc", [&first, &second])]
+    {
+        let (first_page, token) = list_page(&format!("{query}&limit=1")).await;
+        let (last_page, token) =
+            list_page(&format!("{query}&limit=1&nextToken={}", token.unwrap())).await;
+        assert_eq!(([first_page, last_page].concat(), token), (expected.map(get_id).into(), None));
+    }
 }
 
 #[tokio::test]

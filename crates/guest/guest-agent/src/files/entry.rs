@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
+use super::attributes::read_metadata;
 use crate::account::Accounts;
 
 /// Describes `path` itself. The type of a symbolic link is that of its target, if it has one.
@@ -39,6 +40,8 @@ pub(super) fn describe_entry(accounts: &Accounts, path: &Path) -> io::Result<Val
         "owner": accounts.get_user_name(metadata.uid()),
         "group": accounts.get_group_name(metadata.gid()),
         "modifiedTime": clamp_time(metadata.modified()?),
+        // The target of a link may not exist.
+        "metadata": read_metadata(path).unwrap_or_default(),
         "isSymlink": metadata.is_symlink(),
         "symlinkTarget": link_target.as_deref().map(Path::to_string_lossy),
     }))

@@ -3,12 +3,15 @@
 //! As in E2B, the agent accesses files with its own privileges. The request's user selects the
 //! home directory, and owns what the request creates.
 
+mod attributes;
 mod contents;
 mod durability;
 mod entry;
 mod multipart;
 mod staging;
 mod upload;
+mod watcher;
+mod watches;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -28,10 +31,11 @@ use walkdir::WalkDir;
 use self::durability::sync_parent;
 use self::entry::describe_entry;
 pub(crate) use self::staging::recover_uploads;
-use crate::Agent;
+pub(crate) use self::watches::PolledWatchers;
 use crate::account::{Account, Accounts};
 use crate::connect::Message;
 use crate::error::{AgentError, Code, IoContext, reject_argument};
+use crate::{Agent, METADATA_UPLOAD_PATH};
 
 /// Bounds the memory of one listing.
 const MAX_ENTRY_COUNT: usize = 100_000;
@@ -59,11 +63,16 @@ struct Listing {
 pub(crate) fn create_router() -> Router<Arc<Agent>> {
     Router::new()
         .route("/files", get(contents::read_file).post(upload::write_files))
+        .route(METADATA_UPLOAD_PATH, post(upload::write_files))
         .route("/filesystem.Filesystem/Stat", create_route(stat_entry))
         .route("/filesystem.Filesystem/ListDir", create_route(list_directory))
         .route("/filesystem.Filesystem/MakeDir", create_route(make_directory))
         .route("/filesystem.Filesystem/Move", create_route(move_entry))
         .route("/filesystem.Filesystem/Remove", create_route(remove_entry))
+        .route("/filesystem.Filesystem/WatchDir", post(watches::stream_events))
+        .route("/filesystem.Filesystem/CreateWatcher", post(watches::create_watcher))
+        .route("/filesystem.Filesystem/GetWatcherEvents", post(watches::get_watcher_events))
+        .route("/filesystem.Filesystem/RemoveWatcher", post(watches::remove_watcher))
 }
 
 /// Serves a unary call with a blocking `operation`.

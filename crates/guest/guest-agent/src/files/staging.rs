@@ -7,27 +7,29 @@
 //! A rename or a copy needs a temporary name. While that exists, a symbolic link in the state
 //! directory records the target, and [`recover_uploads`] uses it after a crash.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Seek};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown, symlink};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::fs::{
-    AtFlags, CWD, FallocateFlags, StatxAttributes, StatxFlags, XattrFlags, fallocate, fremovexattr,
-    fsetxattr, getxattr, linkat, listxattr, statx,
+    AtFlags, CWD, FallocateFlags, StatxAttributes, StatxFlags, Timespec, Timestamps, UTIME_NOW,
+    UTIME_OMIT, XattrFlags, fallocate, fremovexattr, fsetxattr, linkat, statx, utimensat,
 };
 use rustix::io::Errno;
 
+use super::attributes::{
+    get_descriptor_path, is_metadata_attribute, read_attributes, read_metadata, replace_metadata,
+};
 use super::durability::{get_parent, sync_directory, sync_file};
 use crate::account::Account;
 use crate::state_directory::StateDirectory;
 
 /// The kernel's limit for one path.
 const MAX_SYMLINK_COUNT: usize = 40;
-/// The kernel's limit for an extended attribute's value, and for the list of names.
-const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+const TEMPORARY_PREFIX: &str = ".sandplane-";
 const RENAME_RECORD_PREFIX: &str = "upload-rename-";
 const COPY_RECORD_PREFIX: &str = "upload-copy-";
 
@@ -69,9 +71,24 @@ impl StagedFile {
         get_parent(&self.target)
     }
 
-    /// Gives the target the staged contents. An existing one keeps its owner, mode, extended
-    /// attributes and hard links. The change is durable after a sync of [`Self::get_directory`].
+    /// Gives the target the staged contents and metadata. An existing one keeps its owner, mode, other
+    /// extended attributes and hard links. The change is durable after a sync of
+    /// [`Self::get_directory`].
     pub(super) fn commit_contents(self) -> io::Result<()> {
+        self.replace_target()?;
+        // A link or a rename is no write for inotify. Setting both times gives the event of changed
+        // attributes, and setting one that of a write, which are those of an upload in E2B.
+        for access_time in [UTIME_NOW, UTIME_OMIT].into_iter().filter(|_| self.is_beside_target) {
+            let [last_access, last_modification] =
+                [access_time, UTIME_NOW].map(|tv_nsec| Timespec { tv_sec: 0, tv_nsec });
+            let times = Timestamps { last_access, last_modification };
+            // The target may have been removed since.
+            utimensat(CWD, &self.target, &times, AtFlags::SYMLINK_NOFOLLOW).ok();
+        }
+        Ok(())
+    }
+
+    fn replace_target(&self) -> io::Result<()> {
         if !self.is_beside_target {
             return self.copy_without_record();
         }
@@ -93,7 +110,7 @@ impl StagedFile {
         let result = self.run_with_temporary_name(COPY_RECORD_PREFIX, |temporary_path| {
             sync_directory(self.state_directory.get_path())?;
             sync_directory(get_parent(temporary_path))?;
-            overwrite_contents(&self.file, &self.target)?.sync_data()
+            overwrite_contents(&self.file, &self.target)?.sync_all()
         });
         // A record that reappeared after a reboot would revert later writes to the target.
         result.and(sync_directory(self.state_directory.get_path()))
@@ -141,7 +158,7 @@ fn recover_upload(record_name: &str, record_path: &Path, target: &Path) -> io::R
     let temporary_path = get_temporary_path(target, record_name);
     let result = match File::open(&temporary_path) {
         Ok(source) if record_name.starts_with(COPY_RECORD_PREFIX) => {
-            overwrite_contents(&source, target).and_then(|target| target.sync_data())
+            overwrite_contents(&source, target).and_then(|target| target.sync_all())
         }
         _ => Ok(()),
     };
@@ -150,7 +167,14 @@ fn recover_upload(record_name: &str, record_path: &Path, target: &Path) -> io::R
 }
 
 fn get_temporary_path(target: &Path, record_name: &str) -> PathBuf {
-    target.with_file_name(format!(".sandplane-{record_name}"))
+    target.with_file_name(format!("{TEMPORARY_PREFIX}{record_name}"))
+}
+
+/// Returns whether `name` is the temporary name of an upload.
+pub(super) fn is_staging_name(name: &OsStr) -> bool {
+    let record_name = name.to_str().and_then(|name| name.strip_prefix(TEMPORARY_PREFIX));
+    let prefixes = [RENAME_RECORD_PREFIX, COPY_RECORD_PREFIX];
+    record_name.is_some_and(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)))
 }
 
 fn remove_files(paths: [&Path; 2]) -> io::Result<()> {
@@ -190,8 +214,7 @@ fn create_unnamed_file(directory: &Path) -> io::Result<File> {
 }
 
 fn link_file(file: &File, path: &Path) -> io::Result<()> {
-    let source = format!("/proc/self/fd/{}", file.as_raw_fd());
-    Ok(linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+    Ok(linkat(CWD, get_descriptor_path(file), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
 }
 
 /// Reserves the space first, so that a full disk leaves `path` unchanged. Returns the open file.
@@ -206,6 +229,7 @@ fn overwrite_contents(mut source: &File, path: &Path) -> io::Result<File> {
         target.set_len(target.metadata()?.len())?;
         return Err(error.into());
     }
+    replace_metadata(&target, &read_metadata(&get_descriptor_path(source))?)?;
     source.rewind()?;
     io::copy(&mut source, &mut target)?;
     if target.metadata()?.len() > length {
@@ -217,14 +241,8 @@ fn overwrite_contents(mut source: &File, path: &Path) -> io::Result<File> {
 fn copy_attributes(source: &Path, metadata: &Metadata, target: &File) -> io::Result<()> {
     // The access list that `target` may have inherited from its directory is not that of `source`.
     fremovexattr(target, "system.posix_acl_access").ok();
-    let (mut names, mut value) = (vec![0; MAX_ATTRIBUTE_BYTES], vec![0; MAX_ATTRIBUTE_BYTES]);
-    let names_length = match listxattr(source, &mut names[..]) {
-        Err(Errno::NOTSUP) => 0,
-        result => result?,
-    };
-    for name in names[..names_length].split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
-        let length = getxattr(source, name, &mut value[..])?;
-        fsetxattr(target, name, &value[..length], XattrFlags::empty())?;
+    for (name, value) in read_attributes(source, |name| !is_metadata_attribute(name))? {
+        fsetxattr(target, name, &value, XattrFlags::empty())?;
     }
     // Like a write, this clears file capabilities. It also clears the set-user-ID bit.
     fchown(target, Some(metadata.uid()), Some(metadata.gid()))?;

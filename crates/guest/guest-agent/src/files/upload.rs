@@ -3,19 +3,24 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::future::poll_fn;
+use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
+use async_compression::tokio::bufread::GzipDecoder;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, Uri, header};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
+use tokio_util::io::{ReaderStream, StreamReader};
 
+use super::attributes::{FileMetadata, parse_metadata, replace_metadata};
 use super::contents::FileQuery;
 use super::durability::sync_directory;
 use super::entry::get_file_name;
@@ -27,6 +32,7 @@ use crate::account::Account;
 use crate::error::{AgentError, Code, IoContext, reject_argument};
 use crate::request_body::discard_body;
 
+const DECODED_CHUNK_BYTES: usize = 64 << 10;
 const FILE_NAME_ADVICE: &str = "write this file in a call of its own, or pass `use_octet_stream` \
                                 (`useOctetStream` in JavaScript)";
 
@@ -57,15 +63,13 @@ async fn write_body(
 ) -> Result<Vec<Value>, AgentError> {
     let Query(query) = Query::<FileQuery>::try_from_uri(uri).map_err(reject_argument)?;
     let account = query.find_account(agent)?;
-    if let Some(encoding) = headers.get(header::CONTENT_ENCODING).filter(|it| *it != "identity") {
-        return Err(Code::Unimplemented.with_message(format_args!(
-            "Sandplane's guest agent does not support uploads with Content-Encoding {encoding:?}"
-        )));
-    }
+    let metadata = parse_metadata(headers)?;
+    let chunks = decode_content(headers, chunks)?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Some(content_type) = content_type.filter(|it| it.starts_with("multipart/")) else {
         return Ok(vec![
-            write_file(agent, &account, query.require_path()?, chunks, directories).await?,
+            write_file(agent, &account, query.require_path()?, &metadata, chunks, directories)
+                .await?,
         ]);
     };
     let boundary = multer::parse_boundary(content_type).map_err(reject_argument)?;
@@ -87,9 +91,31 @@ async fn write_body(
             None => parse_file_name(&part)?,
         };
         let data = stream::poll_fn(|context| demand.poll_parser(|| part.poll_next_unpin(context)));
-        entries.push(write_file(agent, &account, &path, data, directories).await?);
+        entries.push(write_file(agent, &account, &path, &metadata, data, directories).await?);
     }
     Ok(entries)
+}
+
+fn decode_content<'a>(
+    headers: &HeaderMap,
+    chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send + 'a,
+) -> Result<BoxStream<'a, Result<Bytes, axum::Error>>, AgentError> {
+    let encoding = headers.get(header::CONTENT_ENCODING).map(|value| value.as_bytes());
+    match &encoding.unwrap_or(b"identity").to_ascii_lowercase()[..] {
+        b"identity" => Ok(chunks.boxed()),
+        b"gzip" => {
+            let mut decoder = GzipDecoder::new(StreamReader::new(chunks.map_err(io::Error::other)));
+            decoder.multiple_members(true);
+            let chunks = ReaderStream::with_capacity(decoder, DECODED_CHUNK_BYTES);
+            Ok(chunks
+                .map_err(|error| axum::Error::new(format!("cannot decode gzip: {error}")))
+                .boxed())
+        }
+        other => Err(Code::Unimplemented.with_message(format_args!(
+            "Content-Encoding is {:?}; expected gzip or identity",
+            String::from_utf8_lossy(other)
+        ))),
+    }
 }
 
 fn reject_part(error: multer::Error) -> AgentError {
@@ -129,6 +155,7 @@ async fn write_file(
     agent: &Agent,
     account: &Account,
     path: &str,
+    metadata: &FileMetadata,
     chunks: impl Stream<Item = Result<Bytes, impl Display>>,
     directories: &mut BTreeSet<PathBuf>,
 ) -> Result<Value, AgentError> {
@@ -142,6 +169,7 @@ async fn write_file(
         StagedFile::create(&target, &owner, directory).with_path("write", &target)
     })
     .await?;
+    replace_metadata(&staged.file, metadata).with_path("set the metadata of", &path)?;
     let mut file = tokio::fs::File::from_std(staged.file.try_clone().with_path("write", &path)?);
     let mut chunks = pin!(chunks.map(|chunk| chunk.map_err(reject_argument)));
     while let Some(chunk) = chunks.next().await {
@@ -152,9 +180,10 @@ async fn write_file(
     // during that step then cannot replace a later upload.
     file.sync_data().await.with_path("write", &path)?;
     directories.insert(staged.get_directory().to_owned());
-    run_blocking(move || {
-        staged.commit_contents().with_path("write", &path)?;
-        Ok(json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() }))
-    })
-    .await
+    let mut entry =
+        json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() });
+    if !metadata.is_empty() {
+        entry["metadata"] = json!(metadata);
+    }
+    run_blocking(move || staged.commit_contents().with_path("write", &path).map(|()| entry)).await
 }

@@ -71,7 +71,8 @@ async fn wrong_file_types_and_missing_paths_are_refused() {
         (Request::get("/files?path=missing"), 404),
         (Request::get("/files?path=directory"), 400),
         (Request::post("/files?path=directory"), 400),
-        (Request::post("/files?path=directory/file").header("content-encoding", "gzip"), 501),
+        (Request::post("/files?path=directory/file").header("content-encoding", "br"), 501),
+        (Request::post("/files?path=directory/file").header("content-encoding", "gzip"), 400),
     ] {
         assert_eq!(agent.send_request(request, ()).await.0, expected);
     }

@@ -143,7 +143,7 @@ impl Events {
     }
 
     /// Returns whether the frame ends the stream, and its message.
-    async fn read_frame(&mut self) -> (bool, Value) {
+    pub(crate) async fn read_frame(&mut self) -> (bool, Value) {
         let mut header = self.read_bytes(5).await;
         let (flags, length) = (header.get_u8(), header.get_u32());
         (flags == 2, serde_json::from_slice(&self.read_bytes(length as usize).await).unwrap())

@@ -184,10 +184,10 @@ async fn invalid_requests_get_errors_that_name_the_cause() {
         let error = agent.open_stream(request, body).await.read_to_end().await.error;
         assert!(error["message"].as_str().unwrap().contains(expected), "{error}");
     }
-    let watch = Request::post("/filesystem.Filesystem/WatchDir")
+    let request = Request::post("/filesystem.Filesystem/Unknown")
         .header("content-type", "application/connect+json");
-    let error = agent.open_stream(watch, vec![]).await.read_to_end().await.error;
+    let error = agent.open_stream(request, vec![]).await.read_to_end().await.error;
     assert!(error["message"].as_str().unwrap().contains("does not support"), "{error}");
-    let unsupported = agent.call_method("filesystem.Filesystem/CreateWatcher", json!({})).await;
+    let unsupported = agent.call_method("filesystem.Filesystem/Unknown", json!({})).await;
     assert_eq!(unsupported["code"], "unimplemented");
 }

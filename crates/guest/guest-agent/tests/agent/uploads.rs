@@ -8,6 +8,7 @@ use futures::{SinkExt, stream};
 use http::request::Builder;
 use http::{Request, StatusCode};
 use rustix::fs::{CWD, Mode, XattrFlags, getxattr, mkfifoat, setxattr};
+use serde_json::json;
 
 use crate::fixture::TestAgent;
 
@@ -183,4 +184,40 @@ async fn batch_is_read_no_faster_than_its_files_are_written() {
     let (_, error) =
         agent.send_request(create_multipart_request(""), Body::from_stream(preamble)).await;
     assert!(String::from_utf8_lossy(&error).contains("no part begins"), "{error:?}");
+}
+
+#[tokio::test]
+async fn gzip_upload_is_written_only_if_it_is_complete() {
+    let (agent, contents) = (TestAgent::new(), vec![7; 1 << 20]);
+    let mut compressed = Vec::new();
+    let mut encoder = async_compression::tokio::bufread::GzipEncoder::new(&contents[..]);
+    tokio::io::copy(&mut encoder, &mut compressed).await.unwrap();
+    let two_members = compressed.repeat(2);
+    for (body, expected_status) in
+        [(&two_members[..], 200), (&compressed[..compressed.len() - 1], 400)]
+    {
+        let request = Request::post("/files?path=file").header("content-encoding", "GZIP");
+        assert_eq!(agent.send_request(request, body.to_vec()).await.0, expected_status);
+        assert!(std::fs::read(agent.home.join("file")).unwrap() == contents.repeat(2));
+    }
+}
+
+#[tokio::test]
+async fn upload_replaces_the_metadata_of_a_file_with_or_without_hard_links() {
+    let agent = TestAgent::new();
+    for (key, value, expected_status, expected) in [
+        ("A", "1".into(), 200, json!({ "a": "1" })),
+        ("b", "2".into(), 200, json!({ "b": "2" })),
+        ("c", "3".repeat(4096), 400, json!({ "b": "2" })),
+        ("linked", "4".into(), 200, json!({ "linked": "4" })),
+    ] {
+        if key == "linked" {
+            std::fs::hard_link(agent.home.join("file"), agent.home.join("link")).unwrap();
+        }
+        let request = Request::post("/files?path=file").header(format!("X-Metadata-{key}"), value);
+        assert_eq!(agent.send_request(request, "text").await.0, expected_status);
+        let response =
+            agent.call_method("filesystem.Filesystem/Stat", json!({ "path": "file" })).await;
+        assert_eq!(response["entry"]["metadata"], expected);
+    }
 }
