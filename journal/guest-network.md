@@ -28,3 +28,13 @@ default limit of 33.6 MB/s, which the larger sizes nearly reach. The sizes alter
 | 1,500 | 28.0, 25.5, 20.4 |
 | 9,000 | 28.4, 32.4, 30.9 |
 | 32,000 (chosen) | 32.3, 32.1, 33.3 |
+
+## The cluster's own addresses
+
+At first a host refused only the addresses that its flags named, so another host with a public address was reachable.
+
+| Option | Result |
+|---|---|
+| Send the hosts' addresses with the assignments | Every registration would cause an update of every host, and the driver would have to call each VM. Not built. |
+| Each host polls the replicas, and writes a file that its supervisors read | Chosen. VMs that outlive their agent keep the list, and a cluster on private addresses has an empty one. A new host is reachable until the next poll. |
+| Refuse the addresses of every store | Amazon's rotate, and also serve other buckets, so guests' downloads would fail at random. The public services are exempt. |

@@ -42,7 +42,8 @@ def run_script(script: str) -> None:
 def create_repositories() -> None:
     write_files("project", PROJECT_FILES)
     run_script(
-        "cd project; git init -q -b main; git add .; git -c user.name=a -c user.email=a commit -m a;"
+        "cd project; git init -q -b main; git add .;"
+        "git -c user.name=a -c user.email=a commit -m a;"
         "git clone -q --bare -c http.receivepack=true . ../project.git"
     )
     os.makedirs("simple/greeting")

@@ -149,7 +149,43 @@ class SdkTest(unittest.TestCase):
         files.remove("a")
         self.assertFalse(files.exists("a"))
         self.assertRaises(FileNotFoundException, files.read, "a")
-        self.assertRaisesRegex(SandboxException, "does not support", files.watch_dir, "project")
+
+    def test_watch_metadata_and_metrics_survive_a_pause(self) -> None:
+        files = self.sandbox.files
+        watch = files.watch_dir("project", recursive=True, include_entry=True)
+        self.sandbox.pause(request_timeout=TIMEOUT)
+        self.assertEqual(self.sandbox.get_metrics(), [])
+        files.write("project/a", "text", gzip=True, metadata={"key": "value"})
+        event = watch.get_new_events()[-1]
+        self.assertEqual(
+            (
+                event.name,
+                event.type.value,
+                event.entry and event.entry.metadata,
+                files.read("project/a"),
+            ),
+            ("a", "write", {"key": "value"}, "text"),
+        )
+        self.assertEqual(
+            self.sandbox.get_metrics()[-1].cpu_count, self.sandbox.get_info().cpu_count
+        )
+
+    def test_signed_url_opens_one_operation_on_one_file_until_it_expires(self) -> None:
+        upload_url, download_url = (
+            self.sandbox.upload_url("a"),
+            self.sandbox.download_url("a", None, 3600),
+        )
+        httpx.post(upload_url, files={"file": b"text"}, timeout=TIMEOUT).raise_for_status()
+        self.sandbox.pause(request_timeout=TIMEOUT)
+        self.assertEqual(httpx.get(download_url, timeout=TIMEOUT).text, "text")
+        for url in [
+            upload_url,
+            download_url.replace("path=a", "path=b"),
+            download_url.split("&signature_expiration")[0],
+            self.sandbox.download_url("a", None, -10),
+        ]:
+            for headers in [{}, {"E2b-Sandbox-Id": self.sandbox.sandbox_id}]:
+                self.assertEqual(httpx.get(url, headers=headers, timeout=TIMEOUT).status_code, 401)
 
     def test_failed_upload_raises_its_cause_and_keeps_the_previous_file(self) -> None:
         files, data = self.sandbox.files, bytes(3 << 20)

@@ -243,8 +243,13 @@ pub(crate) struct S3Arguments {
     /// Permit an http:// --s3-endpoint other than loopback; snapshots are exposed
     #[arg(long, env = "SANDPLANE_S3_ALLOW_PLAINTEXT")]
     s3_allow_plaintext: bool,
+    /// Name the bucket in the host name of each request, as BUCKET.HOST, instead of its path
+    #[arg(long, env = "SANDPLANE_S3_VIRTUAL_HOSTED")]
+    s3_virtual_hosted: bool,
     #[command(flatten)]
     bucket: BucketArguments,
+    #[command(flatten)]
+    credentials: crate::credential_arguments::CredentialArguments,
 }
 
 impl S3Arguments {
@@ -254,9 +259,15 @@ impl S3Arguments {
             self.s3_allow_plaintext || !is_plaintext_off_loopback(&endpoint.parse()?),
             "--s3-endpoint is the plaintext URL {endpoint}; use https:// or set --s3-allow-plaintext"
         );
-        let config =
-            S3Config::new(Some(endpoint), &self.bucket.s3_bucket, self.bucket.read_credentials()?);
-        Ok(S3Config { region: self.s3_region.clone(), ca_file: self.s3_ca_file.clone(), ..config })
+        let source =
+            self.credentials.create_source(&self.s3_region, || self.bucket.read_credentials())?;
+        let config = S3Config::new(Some(endpoint), &self.bucket.s3_bucket, source);
+        Ok(S3Config {
+            is_virtual_hosted: self.s3_virtual_hosted,
+            region: self.s3_region.clone(),
+            ca_file: self.s3_ca_file.clone(),
+            ..config
+        })
     }
 }
 

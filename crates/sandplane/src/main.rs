@@ -8,6 +8,7 @@
 
 mod arguments;
 mod commands;
+mod credential_arguments;
 mod credentials;
 mod logging;
 mod network_arguments;
@@ -41,6 +42,16 @@ const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 #[derive(Debug, thiserror::Error)]
 #[error("the request was applied")]
 struct RequestApplied;
+
+/// The cause of a failure after which a request to a guest may have been applied.
+#[derive(Debug, thiserror::Error)]
+#[error("the outcome is unknown")]
+struct OutcomeUnknown;
+
+/// A command in a guest has ended with this exit code, which becomes this program's.
+#[derive(Debug, thiserror::Error)]
+#[error("the command exited with {0}")]
+struct CommandFailed(u8);
 
 /// Long-lived sandboxes that are evicted when idle and resume on any host.
 #[derive(Parser)]
@@ -170,10 +181,15 @@ fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<output::StdoutClosed>() {
         return ExitCode::SUCCESS;
     }
+    if let Some(&CommandFailed(exit_code)) = error.downcast_ref() {
+        return exit_code.into();
+    }
     output::print_diagnostic(format_args!("error: {error:#}"));
     match error.downcast_ref::<ClientError>() {
         Some(ClientError { outcome: Outcome::Unknown, .. }) => EXIT_OUTCOME_UNKNOWN.into(),
-        _ if error.is::<RequestApplied>() => EXIT_OUTCOME_UNKNOWN.into(),
+        _ if error.is::<RequestApplied>() || error.is::<OutcomeUnknown>() => {
+            EXIT_OUTCOME_UNKNOWN.into()
+        }
         _ => ExitCode::FAILURE,
     }
 }

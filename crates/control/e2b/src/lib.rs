@@ -14,6 +14,7 @@ mod input_stream;
 mod javascript;
 mod lifecycle;
 mod listing;
+mod logs;
 mod metrics;
 mod network;
 mod options;
@@ -91,6 +92,7 @@ pub fn create_router(
         .route("/sandboxes/{id}", get(lifecycle::get_sandbox))
         .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
         .route("/v2/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))
+        .route("/v2/sandboxes/{id}/logs", get(logs::list_logs))
         .route("/sandboxes/{id}/metrics", get(metrics::list_metrics))
         .route("/sandboxes/{id}/network", put(network::update_network))
         .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))

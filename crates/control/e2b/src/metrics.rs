@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, RawQuery, State};
 use sandplane_guest_agent::MetricSample;
 use sandplane_lifecycle::SessionState;
-use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
+use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_runtime::Body;
 use serde::Deserialize;
 
@@ -43,8 +43,10 @@ pub(crate) async fn list_metrics(
         let cause = describe_response(response).await;
         return Err(E2bError::Unsupported(format!("metrics with this sandbox's agent: {cause}")));
     }
-    let mut samples: Vec<MetricSample> =
-        parse_json(&read_body(response.into_body(), MAX_JSON_BYTES).await?)?;
+    let body = read_body(response.into_body(), MAX_JSON_BYTES).await?;
+    let mut samples: Vec<MetricSample> = serde_json::from_slice(&body).map_err(|error| {
+        E2bError::GuestUnavailable(format!("the guest's metrics are invalid: {error}"))
+    })?;
     // Earlier samples are the template's.
     let start = start.unwrap_or(0).max(get_start_time(&session).as_second());
     samples

@@ -307,6 +307,15 @@ impl Rpc for ListUploads {
     type Reply = Vec<UploadProgress>;
 }
 
+/// Host to coordinator: asks for the base URLs of the replicas and the hosts that this replica knows.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct ListNodeUrls {}
+
+impl Rpc for ListNodeUrls {
+    const PATH: &'static str = "/node/v5/node-urls";
+    type Reply = Vec<String>;
+}
+
 /// Coordinator to host: succeeds once a VM has a network policy, or a later one.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct ConfirmNetworkPolicy {

@@ -15,6 +15,7 @@ mod hardware_clock;
 mod http2;
 mod request_body;
 mod s3;
+mod s3_credentials;
 mod s3_http;
 mod s3_listing;
 mod s3_progress;
@@ -34,7 +35,8 @@ pub use clock::read_boot_clock;
 pub use connections::get_connection_limit;
 pub use disk::{DirectoryDisk, DirectoryLock, lock_directory, run_blocking};
 pub use http2::Http2Options;
-pub use s3::{InvalidS3Config, S3Config, S3Credentials, S3Store};
+pub use s3::{InvalidS3Config, S3Config, S3Store};
+pub use s3_credentials::{CredentialSource, S3Credentials};
 use sandplane_runtime::Runtime;
 pub use server::{
     DEFAULT_CLIENT_TIMEOUT, ProgressReporter, ServerOptions, bind_listener, bind_socket, serve,

@@ -1,7 +1,6 @@
 //! [`ObjectStore`] on an S3 bucket. The `object_store` crate builds, signs and parses requests,
 //! and [`crate::s3_http`] sends them.
 
-use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +19,7 @@ use parking_lot::Mutex;
 use sandplane_runtime::{ObjectBody, ObjectInfo, ObjectPage, ObjectStore, PutObserver, StoreError};
 use url::Url;
 
+use crate::s3_credentials::{CredentialSource, create_provider};
 use crate::s3_http::S3HttpClient;
 use crate::s3_response::is_not_implemented;
 use crate::s3_upload::{RepeatPacer, upload_with_repeats};
@@ -29,35 +29,7 @@ use crate::transport::{format_causes, list_causes};
 /// Servers parse offsets as signed 64-bit integers.
 const MAX_OFFSET: u64 = i64::MAX as u64;
 
-/// Static S3 credentials. `Debug` shows only the key id.
-#[derive(Clone, PartialEq, Eq)]
-pub struct S3Credentials {
-    /// The access key id.
-    pub access_key_id: String,
-    /// The secret access key.
-    pub secret_access_key: String,
-    /// The session token of temporary credentials.
-    pub session_token: Option<String>,
-}
-
-impl S3Credentials {
-    /// Creates credentials without a session token.
-    pub fn new(access_key_id: impl Into<String>, secret_access_key: impl Into<String>) -> Self {
-        Self {
-            access_key_id: access_key_id.into(),
-            secret_access_key: secret_access_key.into(),
-            session_token: None,
-        }
-    }
-}
-
-impl fmt::Debug for S3Credentials {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "S3Credentials({:?}, ..)", self.access_key_id)
-    }
-}
-
-/// Where a bucket is. Nothing is read from the environment or from an instance metadata service.
+/// Where a bucket is. Nothing is read from the environment.
 #[derive(Clone, Debug)]
 pub struct S3Config {
     /// Base URL such as `http://127.0.0.1:9000`; `None` is Amazon S3 in `region`.
@@ -67,7 +39,9 @@ pub struct S3Config {
     /// The region that requests are signed for.
     pub region: String,
     /// The credentials that requests are signed with.
-    pub credentials: S3Credentials,
+    pub credentials: CredentialSource,
+    /// Whether requests name the bucket in their host name instead of their path.
+    pub is_virtual_hosted: bool,
     /// PEM file with the CA certificates that verify `endpoint`; `None` uses the system's.
     pub ca_file: Option<PathBuf>,
     /// A request whose connection has moved no data for this long fails, or an upload is repeated.
@@ -82,17 +56,26 @@ impl S3Config {
         format!("{}/{}", self.endpoint.as_deref().unwrap_or("s3:/"), self.bucket)
     }
 
+    /// Returns `endpoint`, with the bucket in its host name if that is virtual-hosted.
+    pub fn get_request_endpoint(&self) -> Option<String> {
+        let endpoint = self.endpoint.as_deref()?.trim_end_matches('/');
+        let prefix =
+            if self.is_virtual_hosted { format!("://{}.", self.bucket) } else { "://".into() };
+        Some(endpoint.replacen("://", &prefix, 1))
+    }
+
     /// Uses the region `us-east-1`, a stall timeout of 20 seconds and no spare connection.
     pub fn new(
         endpoint: Option<String>,
         bucket: impl Into<String>,
-        credentials: S3Credentials,
+        credentials: impl Into<CredentialSource>,
     ) -> Self {
         Self {
             endpoint,
             bucket: bucket.into(),
             region: "us-east-1".to_owned(),
-            credentials,
+            credentials: credentials.into(),
+            is_virtual_hosted: false,
             ca_file: None,
             stall_timeout: Duration::from_secs(20),
             spare_connections: 0,
@@ -113,10 +96,12 @@ impl S3Config {
                 return invalid(format!("{field} {value:?} must match [A-Za-z0-9._-]+"));
             }
         }
-        let S3Credentials { access_key_id, secret_access_key, session_token } = &self.credentials;
-        let mut values = [access_key_id, secret_access_key].into_iter().chain(session_token);
-        if values.any(|value| value.is_empty() || value.chars().any(char::is_control)) {
-            return invalid("a credential is empty or contains a control character".to_owned());
+        if let Some(endpoint) =
+            self.get_request_endpoint().filter(|endpoint| !is_base_url(endpoint))
+        {
+            return invalid(format!(
+                "{endpoint} is invalid: a virtual-hosted bucket needs an endpoint with a host name"
+            ));
         }
         if self.stall_timeout.is_zero() {
             return invalid("stall_timeout must be above 0".to_owned());
@@ -126,7 +111,7 @@ impl S3Config {
 }
 
 /// `object_store` parses each URL with both `http` and `url`, which accept different ones.
-fn is_base_url(endpoint: &str) -> bool {
+pub(crate) fn is_base_url(endpoint: &str) -> bool {
     let is_uri =
         endpoint.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
     is_uri && Url::parse(endpoint).is_ok() && !endpoint.contains(['?', '#', '@'])
@@ -135,7 +120,7 @@ fn is_base_url(endpoint: &str) -> bool {
 /// An [`S3Config`] cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid S3 configuration: {0}")]
-pub struct InvalidS3Config(String);
+pub struct InvalidS3Config(pub(crate) String);
 
 /// A client for one bucket. It must be used inside a tokio runtime.
 #[derive(Clone)]
@@ -158,17 +143,14 @@ impl S3Store {
             .map_err(|error| InvalidS3Config(format!("cannot set up TLS: {error}")))?;
         let saved_config = Arc::new(config.clone());
         let mut builder = AmazonS3Builder::new()
-            .with_bucket_name(config.bucket)
-            .with_region(config.region)
-            .with_access_key_id(config.credentials.access_key_id)
-            .with_secret_access_key(config.credentials.secret_access_key)
+            .with_bucket_name(&config.bucket)
+            .with_region(&config.region)
+            .with_credentials(create_provider(&config)?)
+            .with_virtual_hosted_style_request(config.is_virtual_hosted)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(http_client.clone());
-        if let Some(endpoint) = config.endpoint {
+        if let Some(endpoint) = config.get_request_endpoint() {
             builder = builder.with_endpoint(endpoint);
-        }
-        if let Some(session_token) = config.credentials.session_token {
-            builder = builder.with_token(session_token);
         }
         let build_client = |builder: AmazonS3Builder| {
             builder.build().map_err(|error| InvalidS3Config(error.to_string()))

@@ -219,7 +219,10 @@ fn invalid_configuration_names_the_field() {
         (create_config("http://127.0.0.1:9/#a".to_owned()), "endpoint"),
         (S3Config { bucket: "a/b".to_owned(), ..valid.clone() }, "bucket"),
         (S3Config { region: String::new(), ..valid.clone() }, "region"),
-        (S3Config { credentials: S3Credentials::new("", ""), ..valid.clone() }, "credential"),
+        (
+            S3Config { credentials: S3Credentials::new("", "").into(), ..valid.clone() },
+            "credential",
+        ),
         (S3Config { stall_timeout: Duration::ZERO, ..valid.clone() }, "stall_timeout"),
     ] {
         assert!(S3Store::new(config).err().unwrap().to_string().contains(field));

@@ -37,15 +37,26 @@ fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, AgentError> {
         .map_err(|error| reject_argument(format_args!("invalid JSON message: {error}")))
 }
 
-/// Decodes the request body of a streaming call.
-pub(crate) struct FrameReader {
+/// Decodes a body of a streaming call.
+pub struct FrameReader {
     pub(crate) chunks: Fuse<BodyDataStream>,
     buffer: BytesMut,
+    is_response: bool,
 }
 
 impl FrameReader {
     pub(crate) fn new(body: Body) -> Self {
-        Self { chunks: body.into_data_stream().fuse(), buffer: BytesMut::new() }
+        Self { chunks: body.into_data_stream().fuse(), buffer: BytesMut::new(), is_response: false }
+    }
+
+    /// Reads a response, whose last message is empty or has the field `error`.
+    pub fn from_response(body: Body) -> Self {
+        Self { is_response: true, ..Self::new(body) }
+    }
+
+    /// Returns the next message, or `None` at the end of the body.
+    pub async fn read_json(&mut self) -> Result<Option<Value>, impl std::error::Error + use<>> {
+        self.read_message().await
     }
 
     /// Returns the next message, or `None` at the end of the body.
@@ -59,7 +70,7 @@ impl FrameReader {
             match self.chunks.next().await {
                 Some(chunk) => self.buffer.extend_from_slice(&chunk.map_err(reject_argument)?),
                 None if self.buffer.is_empty() => return Ok(None),
-                None => return Err(reject_argument("the request body ends inside a frame")),
+                None => return Err(reject_argument("the body ends inside a frame")),
             }
         }
     }
@@ -71,7 +82,8 @@ impl FrameReader {
     fn take_frame(&mut self) -> Result<Option<BytesMut>, AgentError> {
         let Some(mut header) = self.buffer.get(..FRAME_HEADER_BYTES) else { return Ok(None) };
         let (flags, length) = (header.get_u8(), header.get_u32() as usize);
-        if flags != 0 || length > MAX_MESSAGE_BYTES {
+        let is_response_end = self.is_response && flags == END_OF_STREAM_FLAG;
+        if (flags != 0 && !is_response_end) || length > MAX_MESSAGE_BYTES {
             return Err(reject_argument(format_args!(
                 "a frame has flags {flags} and length {length}; expected an uncompressed message \
                  of at most {MAX_MESSAGE_BYTES} bytes"
@@ -156,6 +168,11 @@ pub fn refuse_stream(message: impl std::fmt::Display) -> Response {
 /// Returns a frame of an input stream that the agent ignores.
 pub fn encode_input_keepalive() -> Vec<u8> {
     encode_frame(0, &json!({ "keepalive": {} }))
+}
+
+/// Returns `message` as a frame of a streaming call's request.
+pub fn encode_message_frame(message: &Value) -> Vec<u8> {
+    encode_frame(0, message)
 }
 
 fn encode_frame(flags: u8, message: &Value) -> Vec<u8> {

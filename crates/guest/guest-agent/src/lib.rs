@@ -46,7 +46,10 @@ use parking_lot::Mutex;
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
-pub use crate::connect::{FrameCounter, encode_input_keepalive, is_streaming_call, refuse_stream};
+pub use crate::connect::{
+    FrameCounter, FrameReader, encode_input_keepalive, encode_message_frame, is_streaming_call,
+    refuse_stream,
+};
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connection::AgentListener;
 use crate::environment::Environment;

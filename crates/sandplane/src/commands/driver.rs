@@ -5,16 +5,28 @@ use std::sync::Arc;
 
 use clap::{Args, ValueEnum};
 use sandplane_lifecycle::VmPlatform;
+use sandplane_protocol::rpc::RpcClient;
 use sandplane_vm::VmDriver;
 use sandplane_vm_process::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 use sandplane_vm_qemu::{Accelerator, QemuSettings, RestoreMode, open_qemu_driver};
 
+use crate::commands::cluster_addresses::ClusterAddresses;
 use crate::commands::guest_network::GuestNetworkArguments;
 
 /// The first argument of a stand-in VM's process.
 const STAND_IN_COMMAND: &str = "vm";
 /// The first argument of a QEMU guest's supervisor, and of its child processes.
 const QEMU_COMMAND: &str = "qemu-vm";
+
+/// In a QEMU host's data directory.
+const CLUSTER_RANGES_FILE: &str = "cluster-addresses.json";
+
+/// How a host learns the cluster's addresses.
+pub(crate) struct ClusterUrls {
+    pub(crate) client: RpcClient,
+    pub(crate) coordinator_urls: Vec<String>,
+    pub(crate) store_url: String,
+}
 
 /// Runs this process as a VM, if a driver has started it as one. It bypasses the command-line parser,
 /// which would add 1.4 MB to each VM; see `journal/vm-backends.md`.
@@ -126,13 +138,14 @@ fn format_value(value: impl ValueEnum) -> String {
 }
 
 impl DriverArguments {
-    /// Returns the driver of `data_dir`, and the platform of its VMs. The URLs are the cluster's own.
+    /// Returns the driver of `data_dir`, and the platform of its VMs. A QEMU driver's guests are denied
+    /// the machines of `cluster`.
     pub(crate) async fn open_driver(
         &self,
         data_dir: PathBuf,
-        node_urls: &[&str],
-        store_url: Option<&str>,
+        cluster: ClusterUrls,
     ) -> anyhow::Result<(Arc<dyn VmDriver>, Option<VmPlatform>)> {
+        let cluster_ranges_path = std::path::absolute(data_dir.join(CLUSTER_RANGES_FILE))?;
         let create_config = |command: &str| ProcessDriverConfig {
             data_dir,
             program: OWN_EXECUTABLE.into(),
@@ -151,8 +164,14 @@ impl DriverArguments {
             RestoreModeName::Eager => Some(RestoreMode::Eager),
             RestoreModeName::EagerBuffered => Some(RestoreMode::EagerBuffered),
         };
-        let gateway = self.guest_network.create_settings(node_urls, store_url).await;
-        let settings = QemuSettings { gateway, ..self.qemu.get_settings() };
+        let ClusterUrls { client, coordinator_urls, store_url } = cluster;
+        let addresses = ClusterAddresses::resolve(&coordinator_urls, &store_url).await;
+        let settings = QemuSettings {
+            gateway: self.guest_network.create_settings(addresses.list_ranges()),
+            cluster_ranges_path: Some(cluster_ranges_path.clone()),
+            ..self.qemu.get_settings()
+        };
+        tokio::spawn(addresses.follow_cluster(client, coordinator_urls, cluster_ranges_path));
         let platform = settings.get_host_platform()?;
         let driver = open_qemu_driver(create_config(QEMU_COMMAND), settings, restore_mode).await?;
         Ok((Arc::new(driver), Some(platform)))

@@ -1,7 +1,6 @@
 //! The flags that limit what a host's guests reach.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
+use std::net::SocketAddrV4;
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -12,7 +11,6 @@ use crate::arguments::parse_size;
 
 const RESOLVER_CONFIG_PATH: &str = "/etc/resolv.conf";
 const NO_DNS_SERVER: &str = "none";
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub(crate) struct GuestNetworkArguments {
@@ -59,25 +57,16 @@ fn format_list(values: impl IntoIterator<Item: ToString>) -> toml::Value {
 }
 
 impl GuestNetworkArguments {
-    /// Guests are denied the machines of `node_urls`, and that of `store_url` if it is an address. A
-    /// store's name can belong to a public service, which also holds what guests download.
-    pub(crate) async fn create_settings(
-        &self,
-        node_urls: &[&str],
-        store_url: Option<&str>,
-    ) -> GatewaySettings {
+    /// `configured_ranges` are the addresses that the host's other flags name.
+    pub(crate) fn create_settings(&self, configured_ranges: Vec<AddressRange>) -> GatewaySettings {
         let dns_servers = match self.guest_dns.is_empty() {
             true => read_system_dns_servers(),
             false => self.guest_dns.iter().filter_map(|server| server.0).collect(),
         };
-        let store_address = store_url.and_then(|url| get_url_host(url)?.parse::<Ipv4Addr>().ok());
-        let node_addresses =
-            futures::future::join_all(node_urls.iter().map(|url| resolve_url(url))).await;
-        let cluster_ranges =
-            node_addresses.into_iter().flatten().chain(store_address).map(AddressRange::from);
         GatewaySettings {
             allowed_ranges: self.guest_allow.clone(),
-            denied_ranges: cluster_ranges.chain(self.guest_deny.iter().copied()).collect(),
+            denied_ranges: [&configured_ranges[..], &self.guest_deny].concat(),
+            cluster_ranges: Vec::new(),
             dns_servers,
             static_names: self.guest_names.clone(),
             bytes_per_second: self.guest_bandwidth,
@@ -115,23 +104,4 @@ fn read_system_dns_servers() -> Vec<SocketAddrV4> {
         );
     }
     servers
-}
-
-fn get_url_host(url: &str) -> Option<String> {
-    Some(url.parse::<http::Uri>().ok()?.host()?.trim_matches(['[', ']']).to_owned())
-}
-
-/// A failure does not prevent the start, because running VMs need their agent.
-async fn resolve_url(url: &str) -> Vec<Ipv4Addr> {
-    let lookup = tokio::net::lookup_host((get_url_host(url).unwrap_or_default(), 0));
-    let Ok(Ok(addresses)) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await else {
-        tracing::warn!(
-            url,
-            "cannot resolve a node's name; if its address is public, list it in --guest-deny"
-        );
-        return Vec::new();
-    };
-    let get_ipv4_address =
-        |address| if let IpAddr::V4(address) = address { Some(address) } else { None };
-    addresses.map(|address| address.ip()).filter_map(get_ipv4_address).collect()
 }

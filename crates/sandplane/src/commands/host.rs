@@ -130,7 +130,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     arguments.capacity.validate()?;
     let (host_tokens, metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;
     let s3_config = arguments.s3.read_config()?;
-    let store_url = s3_config.endpoint.clone();
+    let store_url = s3_config.get_request_endpoint().unwrap_or_default();
     let store_address = s3_config.format_address();
     let store = Arc::new(S3Store::new(S3Config {
         spare_connections: arguments.store_spare_connections,
@@ -148,13 +148,13 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         &arguments.network.server,
         &arguments.network.transport,
     )?;
-    let node_urls = Vec::from_iter(
-        arguments.coordinators.iter().chain(&arguments.advertise_url).map(String::as_str),
-    );
-    let (driver, platform) = arguments
-        .driver
-        .open_driver(arguments.data_dir.clone(), &node_urls, store_url.as_deref())
-        .await?;
+    let cluster = super::driver::ClusterUrls {
+        client: sandplane_protocol::rpc::RpcClient::new(process.get_runtime(), host_tokens.clone()),
+        coordinator_urls: arguments.coordinators.clone(),
+        store_url,
+    };
+    let (driver, platform) =
+        arguments.driver.open_driver(arguments.data_dir.clone(), cluster).await?;
     let capacity = arguments.capacity.compute_capacity(read_machine_memory()?, platform.is_some());
     tracing::info!(capacity.max_vms, capacity.memory_bytes, capacity.disk_bytes, "host capacity");
     let (store_access, first_probe) = StoreAccess::watch(store.clone());

@@ -7,13 +7,17 @@ mod capacity;
 pub(crate) mod chaos;
 #[cfg(feature = "tools")]
 pub(crate) mod check;
+mod cluster_addresses;
 pub(crate) mod coordinator;
+mod copy;
 pub(crate) mod demo;
 pub(crate) mod dev;
 pub(crate) mod driver;
 pub(crate) mod e2b;
+mod exec;
 pub(crate) mod fleet;
 mod fork;
+mod guest_agent;
 mod guest_network;
 mod history;
 pub(crate) mod host;

@@ -17,6 +17,8 @@ use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Sessio
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
+use super::copy::{CopyArguments, copy_file};
+use super::exec::{ExecArguments, ShellArguments, run_exec, run_shell};
 use super::fork::{ForkArguments, fork_session};
 use super::history::show_history;
 use super::uploads::show_upload_progress;
@@ -129,6 +131,12 @@ enum SessionCommand {
         #[arg(long, value_name = "SIZE", value_parser = parse_exact_size)]
         length: u64,
     },
+    /// Run a command in a Linux guest, and exit with its exit code
+    Exec(ExecArguments),
+    /// Open an interactive shell in a Linux guest
+    Shell(ShellArguments),
+    /// Copy a file to or from a Linux guest
+    Cp(CopyArguments),
     /// Copy standard input or a file into the guest, resuming the session if needed
     Write {
         #[command(flatten)]
@@ -213,6 +221,7 @@ pub(super) fn parse_label(text: &str) -> Result<(String, String), &'static str> 
 pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::Result<()> {
     let SessionArguments { command, format, connection } = arguments;
     let client = connection.create_client()?;
+    let create_runtime = || connection.create_runtime(&connection.create_client_config()?);
     let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
         SessionCommand::Create {
@@ -308,6 +317,15 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                     return Ok(());
                 }
             }
+        }
+        SessionCommand::Exec(arguments) => {
+            return run_exec(&client, create_runtime()?, arguments).await;
+        }
+        SessionCommand::Shell(arguments) => {
+            return run_shell(&client, create_runtime()?, arguments).await;
+        }
+        SessionCommand::Cp(arguments) => {
+            return copy_file(&client, create_runtime()?, arguments).await;
         }
         SessionCommand::Read { position, length } => {
             return read_guest(&client, position, length).await;

@@ -285,6 +285,28 @@ async fn list_filters_and_pages_and_an_idempotency_key_creates_one_sandbox() {
 }
 
 #[tokio::test]
+async fn logs_are_the_filtered_history() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    adapter.call_sandbox("POST", &sandbox, "/pause").await.expect_status(204);
+    for (query, expected) in [
+        ("limit=1", vec!["resuming"]),
+        ("limit=1&direction=backward", vec!["idle"]),
+        ("search=evicting&level=info", vec!["evicting"]),
+        ("level=warn", vec![]),
+        ("cursor=1&direction=backward", vec![]),
+    ] {
+        let request_line = format!("GET /v2/sandboxes/{}/logs?{query}", get_id(&sandbox));
+        let reply = adapter.call_api(&request_line, json!({})).await.expect_status(200);
+        let messages =
+            reply["logs"].as_array().unwrap().iter().flat_map(|entry| entry["message"].as_str());
+        let mut states = Vec::from_iter(messages.flat_map(|message| message.rsplit(' ').next()));
+        states.dedup();
+        assert_eq!(states, expected, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn invalid_credentials_and_unsupported_calls_change_nothing() {
     let adapter = Adapter::start().await;
     let (sandbox, other) =

@@ -61,6 +61,9 @@ pub struct StoreAccess {
     pub region: String,
     /// The bucket that holds the snapshots.
     pub bucket: String,
+    /// Whether requests name the bucket in their host name.
+    #[serde(default)]
+    pub is_virtual_hosted: bool,
     /// The S3 access key id.
     pub access_key_id: String,
     /// Holds the S3 secret access key.
@@ -118,6 +121,7 @@ impl ClusterDescription {
         let config = S3Config::new(Some(endpoint.clone()), bucket, credentials);
         Ok(S3Config {
             region: region.clone(),
+            is_virtual_hosted: self.store_access.is_virtual_hosted,
             ca_file: self.store_access.ca_file.clone(),
             ..config
         })

@@ -154,6 +154,7 @@ pub(crate) fn write_configuration(
             coordinators = (coordinator_urls)
             metrics_token_file = (metrics_token_file.as_str())
             s3_endpoint = s3_endpoint
+            s3_virtual_hosted = (store_access.is_virtual_hosted)
             s3_region = (store_access.region.as_str())
             // The caller has chosen the endpoint.
             s3_allow_plaintext = (options.external_store.is_some())
@@ -228,25 +229,31 @@ fn write_store_secrets(
         access_key_id: STORE_ACCESS_KEY_ID.to_owned(),
         secret_key_file: root.join("secrets/s3-secret-key"),
         ca_file: None,
+        is_virtual_hosted: false,
         admin_token_file: root.join("secrets/store-admin-token"),
     };
     create_secret_file(&local_access.admin_token_file)?;
-    let Some(S3Config { endpoint, bucket, region, credentials, ca_file, .. }) =
-        options.external_store.clone()
+    let Some(S3Config {
+        endpoint, bucket, region, credentials, ca_file, is_virtual_hosted, ..
+    }) = options.external_store.clone()
     else {
         return create_secret_file(&local_access.secret_key_file).map(|()| local_access);
     };
     let endpoint =
         endpoint.ok_or(ClusterError::Invalid("external_store has no endpoint".to_owned()))?;
+    let credentials = credentials
+        .get_static_key()
+        .ok_or(ClusterError::Invalid("a local cluster needs static S3 credentials".to_owned()))?;
     let secret_key_file = root.join(EXTERNAL_SECRET_KEY_PATH);
     replace_file(&secret_key_file, &credentials.secret_access_key)?;
-    let access_key_id = credentials.access_key_id;
+    let access_key_id = credentials.access_key_id.clone();
     let ca_file = ca_file.map(std::path::absolute).transpose()?;
     Ok(StoreAccess {
         endpoint,
         region,
         bucket,
         ca_file,
+        is_virtual_hosted,
         access_key_id,
         secret_key_file,
         ..local_access

@@ -32,10 +32,16 @@ const PUBLIC_RESOLVER: Ipv4Addr = Ipv4Addr::new(8, 8, 8, 8);
 /// On these ports the client sends first, so waiting for a server name delays no connection.
 const WEB_PORTS: [u16; 2] = [80, 443];
 
+/// Returns false for the addresses that no guest reaches by default.
+pub fn is_public_address(address: Ipv4Addr) -> bool {
+    !NON_PUBLIC_RANGES.iter().any(|range| range.contains(&address))
+}
+
 /// Returns whether the operator lets guests connect to `address`, as the host sees it.
 pub(crate) fn is_reachable(settings: &GatewaySettings, address: SocketAddrV4) -> bool {
-    let is_denied = NON_PUBLIC_RANGES.iter().any(|range| range.contains(address.ip()))
-        || settings.denied_ranges.iter().any(|range| range.contains(address));
+    let mut denied_ranges = settings.denied_ranges.iter().chain(&settings.cluster_ranges);
+    let is_denied =
+        !is_public_address(*address.ip()) || denied_ranges.any(|range| range.contains(address));
     !is_denied || settings.allowed_ranges.iter().any(|range| range.contains(address))
 }
 
@@ -157,6 +163,7 @@ mod tests {
         let settings = GatewaySettings {
             allowed_ranges: ["127.0.0.1:8080", "10.1.0.0/16", "203.0.113.9:443"].map(parse).into(),
             denied_ranges: vec![parse("203.0.113.0/24")],
+            cluster_ranges: vec![parse("198.51.100.1")],
             ..GatewaySettings::default()
         };
         for (text, expected) in [
@@ -166,6 +173,8 @@ mod tests {
             ("10.2.0.1:22", false),
             ("203.0.113.9:443", true),
             ("203.0.113.9:7400", false),
+            ("198.51.100.1:22", false),
+            ("198.51.100.2:22", true),
         ] {
             assert_eq!(is_reachable(&settings, to_host_address(parse(text))), expected, "{text}");
         }

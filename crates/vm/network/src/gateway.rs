@@ -45,6 +45,11 @@ impl<H: HostNetwork> Gateway<H> {
         self.egress.policy = policy;
     }
 
+    /// Replaces [`GatewaySettings::cluster_ranges`] for later connections.
+    pub fn set_cluster_ranges(&mut self, ranges: Vec<crate::AddressRange>) {
+        self.egress.settings.cluster_ranges = ranges;
+    }
+
     /// Handles one Ethernet frame from the guest. An invalid one is dropped.
     pub fn receive_frame(&mut self, frame: &[u8]) {
         let now = self.egress.now();

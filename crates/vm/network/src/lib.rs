@@ -23,6 +23,7 @@ mod tcp;
 mod token_bucket;
 mod udp;
 
+pub use filter::is_public_address;
 pub use gateway::Gateway;
 pub use host::{HostNetwork, HostSocket, Transport};
 pub use link::{GATEWAY_ADDRESS, GUEST_ADDRESS, GUEST_MAC_ADDRESS, MTU, encode_udp_frame};

@@ -28,8 +28,10 @@ pub enum InvalidSetting {
 pub struct GatewaySettings {
     /// Exceptions from `denied_ranges` and from the ranges that are not public.
     pub allowed_ranges: Vec<AddressRange>,
-    /// Public addresses that are refused, such as the cluster's own.
+    /// Public addresses that are refused.
     pub denied_ranges: Vec<AddressRange>,
+    /// The addresses of the cluster's nodes, which are also refused. They change while a gateway runs.
+    pub cluster_ranges: Vec<AddressRange>,
     /// The servers that answer guests' queries. Without one, only `static_names` resolve.
     pub dns_servers: Vec<SocketAddrV4>,
     /// Names that the gateway resolves itself.
@@ -45,6 +47,7 @@ impl Default for GatewaySettings {
         Self {
             allowed_ranges: Vec::new(),
             denied_ranges: Vec::new(),
+            cluster_ranges: Vec::new(),
             dns_servers: Vec::new(),
             static_names: Vec::new(),
             bytes_per_second: 32 << 20,

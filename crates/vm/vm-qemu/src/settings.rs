@@ -83,6 +83,8 @@ pub struct QemuSettings {
     pub boot_timeout: Duration,
     /// On a host: what guests can reach. The guest of a template build has no gateway.
     pub gateway: GatewaySettings,
+    /// On a host: a JSON file with the current [`GatewaySettings::cluster_ranges`].
+    pub cluster_ranges_path: Option<PathBuf>,
 }
 
 impl Default for QemuSettings {
@@ -97,6 +99,7 @@ impl Default for QemuSettings {
             cpu_count: 1,
             hardware_version: HardwareVersion::Version2,
             gateway: GatewaySettings::default(),
+            cluster_ranges_path: None,
             boot_timeout: Duration::from_secs(600),
         }
     }

@@ -16,12 +16,13 @@ pub(crate) mod verification;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use sandplane_lifecycle::{ClusterState, Command, Host, LogIndex, Refusal, Timeouts};
 use sandplane_protocol::host_stream::{HostStream, RequestFailure};
-use sandplane_protocol::node::{Fenced, HostIdentity, Register};
-use sandplane_protocol::rpc::Rpc;
+use sandplane_protocol::node::{Fenced, HostIdentity, ListNodeUrls, Register};
+use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_protocol::stream::StreamProtocol;
 use sandplane_protocol::{ApiError, ErrorCode, require_host_token, require_token};
 
@@ -37,10 +38,18 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route_layer(from_fn_with_state(tokens.clone(), require_token));
     Router::new()
         .route(Register::PATH, post(registration::register_host))
+        .route(ListNodeUrls::PATH, post(list_node_urls))
         .route(HostStream::PATH, post(stream::accept_host_stream))
         .route_layer(from_fn_with_state(tokens.clone(), require_host_token))
         .merge(replica_routes)
         .with_state(node.clone())
+}
+
+async fn list_node_urls(State(node): State<Arc<Node>>) -> Message<Vec<String>> {
+    let replica_urls = node.config.replica.peers.values().cloned();
+    Message(node.read(|state| {
+        replica_urls.chain(state.hosts().map(|host| host.url().to_owned())).collect()
+    }))
 }
 
 /// Returns the host that `sender` names. `state` must be linearizable, since a host that is fenced

@@ -65,6 +65,7 @@ pub(super) fn build_template_with(
     let directory = tempfile::tempdir_in(directory)?;
     let paths = write_images(directory.path(), &image.extents, [0; 2])?;
     let size = image.geometry.size;
+    let key = s3.credentials.get_static_key().context("bench needs --s3-credentials static")?;
     let output = Command::new(program)
         .args(["template", "build", image.name.as_str()])
         .args(["--memory", &size.memory_bytes.to_string(), "--disk", &size.disk_bytes.to_string()])
@@ -74,11 +75,12 @@ pub(super) fn build_template_with(
         .args(s3.endpoint.iter().flat_map(|endpoint| ["--s3-endpoint", endpoint]))
         .args(s3.ca_file.iter().flat_map(|path| ["--s3-ca-file".as_ref(), path.as_path()]))
         .args(["--s3-region", &s3.region, "--s3-bucket", &s3.bucket])
-        .args(["--s3-access-key-id", &s3.credentials.access_key_id])
+        .args(["--s3-access-key-id", &key.access_key_id])
+        .args(s3.is_virtual_hosted.then_some("--s3-virtual-hosted"))
         // This process has already checked the URLs against its own flags.
         .args(["--allow-plaintext", "--s3-allow-plaintext"])
         .env("SANDPLANE_API_TOKEN", cluster.api_token.expose_secret())
-        .env("SANDPLANE_S3_SECRET_KEY", &s3.credentials.secret_access_key)
+        .env("SANDPLANE_S3_SECRET_KEY", &key.secret_access_key)
         .stdin(Stdio::null())
         .output()
         .with_context(|| format!("cannot run {}", program.display()))?;

@@ -35,7 +35,9 @@ async fn only_the_health_check_needs_no_credentials() {
     }
 
     let credentials = S3Credentials::new("test-key", "wrong-secret");
-    let client = S3Store::new(S3Config { credentials, ..store.create_client_config() }).unwrap();
+    let client =
+        S3Store::new(S3Config { credentials: credentials.into(), ..store.create_client_config() })
+            .unwrap();
     assert_failure(client.get("key", None).await, "SignatureDoesNotMatch");
     let admin =
         AdminClient::new(create_runtime(), store.get_url(), "wrong-admin-token".parse().unwrap());

@@ -87,7 +87,7 @@ impl TestStore {
 
     /// Returns a client that applies `modify` to each request after signing it.
     pub(crate) fn create_modifying_client(&self, modify: fn(&mut HttpRequest)) -> AmazonS3 {
-        let credentials = self.create_client_config().credentials;
+        let credentials = create_config(self.directory.path()).credentials;
         AmazonS3Builder::new()
             .with_endpoint(self.get_url())
             .with_bucket_name(BUCKET)

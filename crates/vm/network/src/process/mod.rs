@@ -31,6 +31,8 @@ pub enum GatewayCommand {
     SetLeaseDeadline(Instant),
     /// Calls [`Gateway::set_policy`], and replies with one byte. No frame is read before the first.
     SetPolicy(NetworkPolicy),
+    /// Calls [`Gateway::set_cluster_ranges`].
+    SetClusterRanges(Vec<AddressRange>),
 }
 
 /// Confines the calling thread, and runs a gateway until `control` is closed. Each datagram of `link` is
@@ -66,6 +68,7 @@ pub fn run_gateway_process(
             }
             match serde_json::from_slice(&std::mem::take(&mut line))? {
                 GatewayCommand::SetLeaseDeadline(deadline) => gateway.set_lease_deadline(deadline),
+                GatewayCommand::SetClusterRanges(ranges) => gateway.set_cluster_ranges(ranges),
                 GatewayCommand::SetPolicy(policy) => {
                     gateway.set_policy(policy);
                     has_policy = true;

@@ -7,14 +7,15 @@
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 use sandplane_lifecycle::{Instant, NetworkPolicy};
-use sandplane_network::{GatewayCommand, GatewaySettings, run_gateway_process};
-use sandplane_runtime_tokio::read_boot_clock;
+use sandplane_network::{AddressRange, GatewayCommand, GatewaySettings, run_gateway_process};
+use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
 use sandplane_vm_process::ProcessVm;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,14 +23,18 @@ use tokio::net::UnixStream;
 use tokio::process::Child;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::helper::create_helper_command;
+use crate::QemuSettings;
 use crate::channel::Ports;
 use crate::serial_port::create_socket_pair;
 
 const GATEWAY_ARGUMENT: &str = "network-gateway";
 /// How soon a gateway learns of a renewed lease, and one that has failed is replaced.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon a gateway learns of a change of the cluster's addresses.
+const CLUSTER_RANGES_INTERVAL: Duration = Duration::from_secs(2);
 /// A gateway that takes longer for a command is killed.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,11 +48,13 @@ struct GatewayProcess {
 
 struct State {
     policy: NetworkPolicy,
+    cluster_ranges: Vec<AddressRange>,
     process: Option<GatewayProcess>,
 }
 
 pub(super) struct GatewaySupervisor {
     settings: GatewaySettings,
+    cluster_ranges_path: Option<PathBuf>,
     vm: Arc<ProcessVm>,
     /// The ports of the latest QEMU that has run.
     ports: watch::Sender<Option<Arc<Ports>>>,
@@ -56,9 +63,19 @@ pub(super) struct GatewaySupervisor {
 
 impl GatewaySupervisor {
     /// The guest reaches nothing until [`Self::set_policy`].
-    pub(super) fn start(settings: GatewaySettings, vm: Arc<ProcessVm>) -> Arc<Self> {
-        let state = Mutex::new(State { policy: NetworkPolicy::CLOSED, process: None });
-        let supervisor = Arc::new(Self { settings, vm, ports: watch::Sender::default(), state });
+    pub(super) fn start(settings: &QemuSettings, vm: Arc<ProcessVm>) -> Arc<Self> {
+        let state = Mutex::new(State {
+            policy: NetworkPolicy::CLOSED,
+            cluster_ranges: Vec::new(),
+            process: None,
+        });
+        let supervisor = Arc::new(Self {
+            settings: settings.gateway.clone(),
+            cluster_ranges_path: settings.cluster_ranges_path.clone(),
+            vm,
+            ports: watch::Sender::default(),
+            state,
+        });
         tokio::spawn(supervisor.clone().follow_ports());
         supervisor
     }
@@ -107,14 +124,40 @@ impl GatewaySupervisor {
                 () = ports.wait_for_frame() => {}
                 _ = receiver.changed() => continue,
             }
+            self.update_cluster_ranges().await;
             self.start_process(ports).await;
-            loop {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                self.follow_run().await;
-                if self.state.lock().await.process.is_none() {
-                    break;
+            // A read from a stalled disk must not delay a renewal of the lease.
+            let has_ended = CancellationToken::new();
+            let follow_lease = async {
+                let _guard = has_ended.clone().drop_guard();
+                loop {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                    self.follow_run().await;
+                    if self.state.lock().await.process.is_none() {
+                        break;
+                    }
                 }
-            }
+            };
+            let follow_cluster = async {
+                while timeout(CLUSTER_RANGES_INTERVAL, has_ended.cancelled()).await.is_err() {
+                    self.update_cluster_ranges().await;
+                }
+            };
+            tokio::join!(follow_lease, follow_cluster);
+        }
+    }
+
+    /// Keeps the previous ranges if the file cannot be read.
+    async fn update_cluster_ranges(&self) {
+        let Some(path) = self.cluster_ranges_path.clone() else { return };
+        let Ok(text) = run_blocking(move || std::fs::read(path)).await else { return };
+        let Ok(ranges) = serde_json::from_slice::<Vec<AddressRange>>(&text) else { return };
+        let state = &mut *self.state.lock().await;
+        if std::mem::replace(&mut state.cluster_ranges, ranges.clone()) != ranges
+            && let Some(process) = &mut state.process
+            && process.send_line(&GatewayCommand::SetClusterRanges(ranges)).await.is_err()
+        {
+            state.kill_failed_process().await;
         }
     }
 
@@ -125,7 +168,8 @@ impl GatewaySupervisor {
         let Ok(process) = GatewayProcess::spawn(ports, run_number) else { return };
         let process = state.process.insert(process);
         let initialize = async {
-            process.send_line(&self.settings).await?;
+            let cluster_ranges = state.cluster_ranges.clone();
+            process.send_line(&GatewaySettings { cluster_ranges, ..self.settings.clone() }).await?;
             process.renew_lease(deadline).await?;
             process.send_policy(&state.policy).await
         };

@@ -92,7 +92,7 @@ impl Supervisor {
         {
             config.settings = settings;
         }
-        let gateway = GatewaySupervisor::start(config.settings.gateway.clone(), context.vm.clone());
+        let gateway = GatewaySupervisor::start(&config.settings, context.vm.clone());
         let devices = Devices::create(config.restore_mode, &context)?;
         let launcher =
             Launcher { settings: config.settings.clone(), vm: context.vm.clone(), devices };

@@ -1,0 +1,236 @@
+//! `sandplane session exec` and `shell`.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::Args;
+use http::Method;
+use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
+use sandplane_client::Client;
+use sandplane_guest_agent::{FrameReader, encode_message_frame};
+use sandplane_lifecycle::SessionId;
+use sandplane_runtime::Runtime;
+use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::guest_agent::{GuestAgent, UserArgument};
+use super::session::parse_label;
+use crate::output::{print_diagnostic, write_stdout};
+use crate::{CommandFailed, OutcomeUnknown};
+
+/// Three of the agent's keepalive intervals.
+const EVENT_TIMEOUT: Duration = Duration::from_secs(90);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
+const INPUT_CHUNK_BYTES: usize = 64 << 10;
+/// The end-of-file character of a terminal.
+const CONTROL_D: u8 = 4;
+
+#[derive(Args)]
+pub(super) struct ShellArguments {
+    /// The session
+    id: SessionId,
+    #[command(flatten)]
+    user: UserArgument,
+    /// The working directory [default: the account's home]
+    #[arg(long, value_name = "PATH")]
+    workdir: Option<String>,
+    /// An environment variable; can be repeated
+    #[arg(long = "env", value_name = "NAME=VALUE", value_parser = parse_label)]
+    variables: Vec<(String, String)>,
+}
+
+#[derive(Args)]
+pub(super) struct ExecArguments {
+    #[command(flatten)]
+    shell: ShellArguments,
+    /// Pass standard input to the command
+    #[arg(long, short = 'i')]
+    stdin: bool,
+    /// The program and its arguments, which no shell expands
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Input {
+    Closed,
+    Pipe,
+    Terminal,
+}
+
+/// Keeps the local terminal in raw mode, and holds its previous settings.
+struct RawMode(Termios);
+
+impl RawMode {
+    fn enable() -> io::Result<Self> {
+        let previous = tcgetattr(io::stdin())?;
+        let mut raw = previous.clone();
+        raw.make_raw();
+        tcsetattr(io::stdin(), OptionalActions::Now, &raw)?;
+        Ok(Self(previous))
+    }
+}
+
+impl Drop for RawMode {
+    fn drop(&mut self) {
+        tcsetattr(io::stdin(), OptionalActions::Now, &self.0).ok();
+    }
+}
+
+fn describe_terminal() -> Value {
+    let size = tcgetwinsize(io::stdin()).ok().filter(|size| size.ws_col > 0);
+    let (columns, rows) = size.map_or((80, 24), |size| (size.ws_col, size.ws_row));
+    json!({ "size": { "cols": columns, "rows": rows } })
+}
+
+pub(super) async fn run_exec(
+    client: &Client,
+    runtime: Runtime,
+    arguments: ExecArguments,
+) -> anyhow::Result<()> {
+    // The login shell sets up the same environment as for the SDKs' commands.
+    let prefix = ["-l", "-c", r#"exec -- "$@""#, "bash"].map(String::from);
+    let input = if arguments.stdin { Input::Pipe } else { Input::Closed };
+    run_bash(client, runtime, arguments.shell, [&prefix[..], &arguments.command].concat(), input)
+        .await
+}
+
+pub(super) async fn run_shell(
+    client: &Client,
+    runtime: Runtime,
+    mut arguments: ShellArguments,
+) -> anyhow::Result<()> {
+    let terminal_type = std::env::var("TERM").unwrap_or_else(|_| "xterm".into());
+    arguments.variables.insert(0, ("TERM".into(), terminal_type));
+    run_bash(client, runtime, arguments, vec!["-i".into(), "-l".into()], Input::Terminal).await
+}
+
+async fn run_bash(
+    client: &Client,
+    runtime: Runtime,
+    ShellArguments { id, user, workdir, variables }: ShellArguments,
+    bash_arguments: Vec<String>,
+    input: Input,
+) -> anyhow::Result<()> {
+    let agent = GuestAgent::connect(client, runtime, &id, user.user).await?;
+    let variables = std::collections::BTreeMap::from_iter(variables);
+    let request = json!({
+        "process": { "cmd": "/bin/bash", "args": bash_arguments, "envs": variables, "cwd": workdir },
+        "stdin": input == Input::Pipe,
+        "pty": (input == Input::Terminal).then(describe_terminal),
+    });
+    let body = encode_message_frame(&request).into();
+    let body = agent.send_request(Method::POST, "/process.Process/Start", body).await?;
+    let mut events = FrameReader::from_response(body);
+    let process =
+        Process { pid: read_event(&agent, &mut events).await?["start"]["pid"].take(), agent };
+    let _raw_mode = (input == Input::Terminal && io::stdin().is_terminal())
+        .then(RawMode::enable)
+        .transpose()?;
+    let forward_input = async {
+        // A command may exit without reading its input. Its end event then decides the result.
+        process.forward_input(input).await.ok();
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        result = process.print_output(&mut events) => result,
+        result = process.forward_signals(input) => result,
+        result = forward_input => result,
+    };
+    if result.as_ref().is_err_and(anyhow::Error::is::<crate::output::StdoutClosed>) {
+        process.call_method("SendSignal", json!({ "signal": "SIGNAL_SIGKILL" })).await.ok();
+    }
+    result
+}
+
+async fn read_event(agent: &GuestAgent, events: &mut FrameReader) -> anyhow::Result<Value> {
+    let read = async {
+        let message = agent.runtime.timeout(EVENT_TIMEOUT, events.read_json()).await;
+        message.ok().context("the host is silent")??.context("the stream has ended")
+    };
+    let mut message =
+        read.await.context("lost the command, which may still run").context(OutcomeUnknown)?;
+    if let Some(error) = message["error"]["message"].as_str() {
+        bail!("{error}");
+    }
+    Ok(message["event"].take())
+}
+
+struct Process {
+    agent: GuestAgent,
+    pid: Value,
+}
+
+impl Process {
+    async fn call_method(&self, name: &str, mut request: Value) -> anyhow::Result<()> {
+        request["process"] = json!({ "pid": self.pid });
+        let (path, body) = (format!("/process.Process/{name}"), request.to_string().into());
+        self.agent.send_request(Method::POST, &path, body).await.map(drop)
+    }
+
+    async fn print_output(&self, events: &mut FrameReader) -> anyhow::Result<()> {
+        loop {
+            let event = read_event(&self.agent, events).await?;
+            let decode = |name| BASE64_STANDARD.decode(event["data"][name].as_str().unwrap_or(""));
+            write_stdout(&[decode("stdout")?, decode("pty")?].concat())?;
+            io::stderr().write_all(&decode("stderr")?).ok();
+            match event["end"]["exitCode"].as_i64().map(u8::try_from) {
+                None => {}
+                Some(Ok(0)) => return Ok(()),
+                Some(Ok(exit_code)) => return Err(CommandFailed(exit_code).into()),
+                Some(Err(_)) => {
+                    print_diagnostic(event["end"]["status"].as_str().unwrap_or_default());
+                    return Err(CommandFailed(u8::MAX).into());
+                }
+            }
+        }
+    }
+
+    /// Sends nothing more after a failure, so that a command never takes a prefix for its whole input.
+    async fn forward_input(&self, input: Input) -> anyhow::Result<()> {
+        if input == Input::Closed {
+            return Ok(());
+        }
+        let send_input = |data: &[u8]| {
+            let request = json!({ "input": { "stdin": BASE64_STANDARD.encode(data) } });
+            self.call_method("SendInput", request)
+        };
+        let (mut stdin, mut chunk) = (tokio::io::stdin(), vec![0; INPUT_CHUNK_BYTES]);
+        loop {
+            match stdin.read(&mut chunk).await? {
+                0 if input == Input::Terminal => return send_input(&[CONTROL_D]).await,
+                0 => return self.call_method("CloseStdin", json!({})).await,
+                length => send_input(&chunk[..length]).await?,
+            }
+        }
+    }
+
+    /// The first signal that ends this program terminates the command, and the second kills it.
+    async fn forward_signals(&self, input: Input) -> anyhow::Result<()> {
+        let mut resizes = signal(SignalKind::window_change())?;
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let (mut terminations, mut hangups) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+        // An interactive shell ignores SIGTERM.
+        let mut is_killing = input == Input::Terminal;
+        loop {
+            tokio::select! {
+                _ = resizes.recv(), if input == Input::Terminal => {
+                    self.call_method("Update", json!({ "pty": describe_terminal() })).await.ok();
+                    continue;
+                }
+                _ = interrupts.recv() => {}
+                _ = terminations.recv() => {}
+                _ = hangups.recv() => {}
+            }
+            let name = if is_killing { "SIGNAL_SIGKILL" } else { "SIGNAL_SIGTERM" };
+            let call = self.call_method("SendSignal", json!({ "signal": name }));
+            let result = self.agent.runtime.timeout(SIGNAL_TIMEOUT, call).await;
+            result.ok().context("cannot signal the command in time").context(OutcomeUnknown)??;
+            is_killing = true;
+        }
+    }
+}

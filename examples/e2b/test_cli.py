@@ -1,0 +1,47 @@
+"""Tests `sandplane session exec`, `shell` and `cp` against a real guest."""
+
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from cluster import TIMEOUT, run_cli
+
+
+def run_session(*arguments: str | Path, stdin: bytes = b"") -> tuple[int, bytes, bytes]:
+    command = ["sandplane", "session", *map(str, arguments)]
+    result = subprocess.run(command, input=stdin, capture_output=True, timeout=TIMEOUT, check=False)
+    return result.returncode, result.stdout, result.stderr
+
+
+class CliTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.session_id = run_cli("session", "create", "--template", "base")["id"]
+        self.addCleanup(run_cli, "session", "delete", self.session_id)
+
+    def test_exec_and_shell_pass_input_output_and_exit_codes(self) -> None:
+        run_cli("session", "evict", self.session_id, "--wait")
+        options = ["-i", "--user", "root", "--workdir", "/tmp", "--env", "A=b"]
+        script, data = 'cat; echo "$(id -un) $PWD $A $0" >&2; exit 7', os.urandom(200_000)
+        self.assertEqual(
+            run_session("exec", *options, self.session_id, "sh", "-c", script, "$A *", stdin=data),
+            (7, data, b"root /tmp b $A *\n"),
+        )
+        exit_code, output, _ = run_session("shell", self.session_id, stdin=b"tty; exit 3\n")
+        self.assertEqual((exit_code, b"/dev/pts/" in output), (3, True))
+
+    def test_cp_copies_a_file_and_a_failure_keeps_the_target(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        path, data = directory / "a b&c", os.urandom(300_000)
+        path.write_bytes(data)
+        self.assertEqual(run_session("cp", path, f"{self.session_id}:new/"), (0, b"", b""))
+        path.unlink()
+        self.assertEqual(run_session("cp", f"{self.session_id}:new/a b&c", directory)[0], 0)
+        exit_code, _, error = run_session("cp", f"{self.session_id}:missing", path)
+        self.assertEqual((exit_code, b"No such file" in error), (1, True))
+        self.assertEqual((list(directory.iterdir()), path.read_bytes()), ([path], data))
+
+
+if __name__ == "__main__":
+    unittest.main()
