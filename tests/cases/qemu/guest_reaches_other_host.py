@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A guest must not reach the public address of another host of its cluster.
 
-Steps: in a private network namespace, route 203.0.113.0/24 to loopback and start a server for it. Let a guest connect to
+Steps: in a private network namespace, route 203.0.113.0/24 to loopback and start a server. Let a guest connect to
 two of those addresses, register host-2 with one of them, and connect again from the same guest.
 Expected: only that address becomes unreachable.
 With --control host-2 keeps its address.
