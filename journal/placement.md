@@ -128,3 +128,11 @@ a host's restart, drain or silence is replaced inside `apply`, without a ranking
 A host's new lease is archived some 100 ms after its registration, or never during a store outage, and a VM there waits for that. An empty host
 is also the least loaded, so it would get every resume. The proposer knows the archived index and `apply` does not, so this is a term of the score.
 The unnamed candidate can still resolve to such a host in a burst that fills the named ones.
+
+### A slower reduced roll
+
+`fleet-roll --reduced` became bimodal with this change: on 3 of 16 seeds the cold p50 is 0.48 to 0.65 s in the wave, against at most 0.24 s on the same seeds before.
+My first guesses were wrong: no host had a lease penalty, and both builds spread their VMs alike. Restores slow down on all hosts within a second of the drain.
+With the drain at 50 s instead of 10 s, twelve seeds give a cold p90 of 0.19 to 0.32 s, against 0.21 to 0.33 s before. Inferred: a draining host that has made no
+bulk read since the free warm-up takes the rate of a full store as its bulk window's baseline, and its read-back then does not yield. Placement only decides
+which hosts have made such a read. A real host that is drained just after its agent's start has the same weakness.
