@@ -67,13 +67,6 @@ impl ArchiveProgress {
         self.condition.get()
     }
 
-    pub(crate) async fn wait_for_condition(
-        &self,
-        is_expected: impl Fn(ArchiveCondition) -> bool,
-    ) -> ArchiveCondition {
-        self.condition.wait_for(|&condition| is_expected(condition).then_some(condition)).await
-    }
-
     /// Returns for how long the archive has not advanced although a command waits for it.
     pub(crate) fn get_lag(&self, now: Instant) -> Duration {
         self.wait_start_time.lock().map(|time| now - time).unwrap_or_default()

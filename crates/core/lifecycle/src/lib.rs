@@ -34,13 +34,13 @@ pub use cluster::placement::{AttemptOutcome, Candidate, MAX_PLACEMENT_COUNT, Res
 pub use cluster::session::network::SessionNetwork;
 pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
-    Command, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host, HostCommand, Integrity,
-    IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState, Loan, NamedSnapshot,
-    NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand, RecoveryPhase,
-    RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions, ResumePlan,
-    ResumeStage, Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult, Session,
-    SessionCommand, SessionEvent, SessionSpec, Source, StartFailure, StoreCommand, StoreId,
-    Template, TemplateDamage, VmInventory,
+    Command, DeferredComparison, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host,
+    HostCommand, Integrity, IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState, Loan,
+    NamedSnapshot, NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand,
+    RecoveryPhase, RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions,
+    ResumePlan, ResumeStage, Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult,
+    Session, SessionCommand, SessionEvent, SessionSpec, Source, StartFailure, StoreCommand,
+    StoreId, Template, TemplateDamage, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{

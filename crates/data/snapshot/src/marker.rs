@@ -135,6 +135,12 @@ impl SnapshotEngine {
         Operation::new(&self.shared).probe_flag_object(&key).await
     }
 
+    /// Like [`Self::has_challenge`], and retries failed requests until they stall.
+    pub async fn find_challenge(&self, nonce: u64) -> Result<bool, StallError> {
+        let key = self.shared.keys.format_challenge_key(nonce);
+        Operation::new(&self.shared).retry(&key, || self.has_challenge(nonce)).await
+    }
+
     /// Deletes the object of [`Self::write_challenge`]. It retries no request.
     pub async fn delete_challenge(&self, nonce: u64) -> Result<(), StoreError> {
         let keys = [self.shared.keys.format_challenge_key(nonce)];

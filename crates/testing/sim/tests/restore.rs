@@ -12,47 +12,61 @@ use sandplane_sim::swarm::Plan;
 use sandplane_sim::{ClusterConfig, ClusterSimulation, Coverage, RunOptions, RunReport, run_sweep};
 use sandplane_throttle::StoreProfile;
 
+type RunPlan = fn(&Plan, &RunOptions) -> RunReport;
+
+const REPLAY: RunPlan = Plan::run_with_restore;
+const IMPORT: RunPlan = Plan::run_with_import;
+
 fn sweep_seeds<T>(
+    run_plan: RunPlan,
     seeds: Range<u64>,
     planted_bug: Option<&str>,
     examine: impl FnMut(RunReport) -> ControlFlow<T>,
 ) -> Option<T> {
     let options =
         RunOptions { planted_bug: planted_bug.map(str::to_owned), ..RunOptions::default() };
-    let run_seed = |seed| Plan::generate(seed).run_with_restore(&options);
+    let run_seed = |seed| run_plan(&Plan::generate(seed), &options);
     run_sweep(seeds, thread::available_parallelism().unwrap(), run_seed, examine).break_value()
 }
 
-#[test]
-fn restore_loses_no_saved_snapshot_and_no_vm() {
+fn check_sweep(run_plan: RunPlan, expected_coverage: &[&str]) {
     let mut coverage = Coverage::default();
-    sweep_seeds(0..60, None, |report| {
+    sweep_seeds(run_plan, 0..60, None, |report| {
         assert!(report.violations.is_empty(), "seed {}: {:?}", report.seed, report.violations);
         coverage.extend(report.coverage);
         ControlFlow::<()>::Continue(())
     });
-    for name in [
-        "delete_after_backup_recovered",
+    let common_coverage = [
         "recovered_session_resumed",
         "recovery_under_faults",
         "rollback_accepted_early",
-        "session_after_backup_recovered",
         "vm_after_backup_adopted",
-    ] {
-        assert!(coverage.contains_key(name), "no seed reached {name}");
+    ];
+    for name in common_coverage.iter().chain(expected_coverage) {
+        assert!(coverage.contains_key(*name), "no seed reached {name}");
     }
 }
 
 #[test]
+fn restore_loses_no_saved_snapshot_and_no_vm() {
+    check_sweep(REPLAY, &["recovery_is_exact", "recovery_lacks_witness"]);
+}
+
+#[test]
+fn import_loses_no_saved_snapshot_and_no_vm() {
+    check_sweep(IMPORT, &["delete_after_backup_recovered", "session_after_backup_recovered"]);
+}
+
+#[test]
 fn planted_recovery_bugs_are_found() {
-    for (name, rule, seed_bound) in [
-        ("r1_restore_repeats_counters", "epoch_reissued", 400),
-        ("r12_drained_without_inventory", "drained_with_unsaved_vm", 700),
-        ("r14_restore_ignores_lineage", "session_parameters_lost", 50),
-        ("r14_restore_ignores_tombstones", "deleted_session_revived", 60),
-        ("r16_collects_newest_capture", "newest_capture_deleted", 400),
-        ("r14_restored_session_is_current", "answered_writes_not_saved", 50),
-        ("r14_restore_ignores_old_leases", "unbound_vm_can_run", 50),
+    for (run_plan, name, rule, seed_bound) in [
+        (IMPORT, "r1_restore_repeats_counters", "epoch_reissued", 400),
+        (IMPORT, "r12_drained_without_inventory", "drained_with_unsaved_vm", 700),
+        (IMPORT, "r14_restore_ignores_lineage", "session_parameters_lost", 50),
+        (IMPORT, "r14_restore_ignores_tombstones", "deleted_session_revived", 60),
+        (IMPORT, "r16_collects_newest_capture", "newest_capture_deleted", 400),
+        (IMPORT, "r14_restored_session_is_current", "answered_writes_not_saved", 50),
+        (IMPORT, "r14_restore_ignores_old_leases", "unbound_vm_can_run", 50),
     ] {
         let find_catch =
             |report: RunReport| match report.violations.iter().any(|it| it.rule == rule) {
@@ -60,7 +74,7 @@ fn planted_recovery_bugs_are_found() {
                 false => ControlFlow::Continue(()),
             };
         assert!(
-            sweep_seeds(0..seed_bound, Some(name), find_catch).is_some(),
+            sweep_seeds(run_plan, 0..seed_bound, Some(name), find_catch).is_some(),
             "no seed finds {name}"
         );
     }
@@ -70,7 +84,7 @@ fn planted_recovery_bugs_are_found() {
 fn failed_store_requests_restart_no_step_of_the_recovery() {
     const SESSION_COUNT: usize = 20;
     let options = RunOptions { records_timeline: true, ..RunOptions::default() };
-    for seed in 0..5 {
+    for (seed, is_imported) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
         let simulation = ClusterSimulation::new(seed, ClusterConfig::default(), &options).unwrap();
         let report = simulation.run(async |cluster| {
             cluster.wait_until_ready(Duration::from_secs(10)).await;
@@ -86,12 +100,18 @@ fn failed_store_requests_restart_no_step_of_the_recovery() {
             }
             let profile = StoreProfile { error_probability: 0.3, ..StoreProfile::default() };
             cluster.store().model().set_profile(profile).unwrap();
-            cluster.restore_backup(backup);
+            let expected_state = if is_imported {
+                cluster.import_backup(backup);
+                SessionState::Idle
+            } else {
+                cluster.restore_backup(backup);
+                SessionState::Active
+            };
             let check_progress = || {
-                let (phase, idle_count) = cluster.read_committed_state(|state| {
-                    (state.recovery_phase(), state.count_sessions(SessionState::Idle))
+                let (phase, session_count) = cluster.read_committed_state(|state| {
+                    (state.recovery_phase(), state.count_sessions(expected_state))
                 });
-                (phase.is_none() && idle_count == SESSION_COUNT).then_some(()).ok_or(phase)
+                (phase.is_none() && session_count == SESSION_COUNT).then_some(()).ok_or(phase)
             };
             let deadline = cluster.world().now() + Duration::from_secs(600);
             cluster.wait_until(deadline, check_progress).await.unwrap();

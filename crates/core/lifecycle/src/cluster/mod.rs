@@ -44,6 +44,7 @@ pub use self::outcome::{Accepted, Effect, Outcome, Refusal};
 pub use self::placement::command::PlacementCommand;
 use self::placement::{AvailableHosts, HostRing, TemplateHosts};
 pub use self::recovery::command::RecoveryCommand;
+pub use self::recovery::lost_log::DeferredComparison;
 pub use self::recovery::record_hint::RecordHint;
 pub use self::recovery::replay::ReplayStep;
 pub use self::recovery::search::{FoundManifest, SearchResult};

@@ -95,22 +95,21 @@ impl Monitor {
         if previous_state.recovery_phase().is_some_and(|phase| !phase.admits_reports()) {
             self.report_result(None, host_result);
             let phase = committed.recovery_phase();
-            let Some(cluster) = committed.id().filter(|_| phase != previous_state.recovery_phase())
-            else {
+            if phase == previous_state.recovery_phase() {
                 return;
-            };
+            }
             for (id, truth) in sessions {
                 let record = committed.get_record(id);
                 let result = match phase {
                     Some(RecoveryPhase::Archiving) => {
-                        self.check_replayed_session(cluster, truth, record.as_deref())
+                        self.check_replayed_session(committed, truth, record.as_deref())
                     }
                     Some(RecoveryPhase::Adopting) => {
                         // A first VM that was activated but never started has nothing to save.
                         for vm in truth.vms.values_mut() {
                             vm.is_discarded |= truth.saved.is_none() && vm.answered_sequence == 0;
                         }
-                        self.check_recovered_session(cluster, truth, record.as_deref())
+                        self.check_recovered_session(committed, truth, record.as_deref())
                     }
                     _ => break,
                 };
@@ -136,7 +135,7 @@ impl Monitor {
             if truth.lost_record.is_some() {
                 self.report_result(
                     Some(id),
-                    self.check_recovered_session(cluster, truth, Some(record)),
+                    self.check_recovered_session(committed, truth, Some(record)),
                 );
                 if committed.recovery_phase().is_none()
                     && committed.get_former_lease_duration().is_none()

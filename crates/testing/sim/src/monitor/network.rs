@@ -7,7 +7,6 @@ use sandplane_lifecycle::{Generation, SessionId};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm_sim::{PUBLIC_SERVERS, SimVm};
 
-use super::vms::check_running_vms;
 use super::{Finding, Monitor, MonitorState, require};
 
 /// For each session, the latest generation of its policy that a client was told is in force.
@@ -48,6 +47,8 @@ impl Monitor {
                 "VM {id} sent to {addresses:?} after a client was told that {denied:?} are refused"
             );
         }
-        sessions.get(session_id).map_or(Ok(()), |truth| check_running_vms(truth, record.as_deref()))
+        sessions
+            .get(session_id)
+            .map_or(Ok(()), |truth| truth.check_running_vms_in(committed, session_id))
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sandplane_coordinator::decode_backup;
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, DeadReason, Epoch, LeaseState, Session, SessionId, SessionSpec,
-    SessionState, SnapshotId,
+    ClusterState, DeadReason, Epoch, LeaseState, Session, SessionId, SessionSpec, SessionState,
+    SnapshotId,
 };
 
 use super::commands::check_clean_idle;
@@ -31,7 +31,10 @@ impl Monitor {
         let MonitorState { committed, sessions, log, .. } = &mut *state;
         for (id, truth) in sessions {
             let Some(record) = committed.get_record(id) else { continue };
-            let (epoch, spec) = (record.epoch(), Arc::new(record.spec().clone()));
+            // A delete erases the metadata, and a recovery can undo an unconfirmed one.
+            let spec =
+                truth.spec_before_delete.clone().unwrap_or_else(|| record.spec().clone().into());
+            let epoch = record.epoch();
             let lost = truth.lost_record.get_or_insert(LostRecord {
                 epoch,
                 is_deleted: false,
@@ -58,7 +61,7 @@ impl Monitor {
     /// Checks a session at the conclusion of a replay, and forgets the commands of the lost tail.
     pub(super) fn check_replayed_session(
         &self,
-        cluster: &ClusterId,
+        state: &ClusterState,
         truth: &mut SessionTruth,
         record: Option<&Session>,
     ) -> Result<(), Finding> {
@@ -77,7 +80,7 @@ impl Monitor {
             lost.is_deleted = true;
             (truth.saved, truth.base) = (None, None);
             truth.vms.values_mut().for_each(|vm| vm.is_discarded = true);
-            return self.check_recovered_session(cluster, truth, record);
+            return self.check_recovered_session(state, truth, record);
         };
         let (saved_id, confirmed_id) = (record.saved_id(), lost.confirmed_id);
         lost.is_deleted = false;
@@ -99,7 +102,7 @@ impl Monitor {
         }
         truth.is_delete_committed = false;
         if record.is_unverified() {
-            return self.check_recovered_session(cluster, truth, Some(record));
+            return self.check_recovered_session(state, truth, Some(record));
         }
         require!(
             activated_id.is_none() || activated_id >= truth.last_run_id,
@@ -114,7 +117,7 @@ impl Monitor {
             .map(|vm| vm.key.vm)
             .filter(|_| record.is_rollback_required() || record.dead_reason().is_some());
         truth.activated_id = activated_id.or(truth.last_run_id.max(crashed_id));
-        let result = self.check_recovered_session(cluster, truth, Some(record));
+        let result = self.check_recovered_session(state, truth, Some(record));
         truth.lost_record = None;
         result
     }
@@ -122,12 +125,11 @@ impl Monitor {
     /// Checks a session once the archive has been replayed or the store searched. `record` is `None` if it was not found.
     pub(super) fn check_recovered_session(
         &self,
-        cluster: &ClusterId,
+        state: &ClusterState,
         truth: &mut SessionTruth,
         record: Option<&Session>,
     ) -> Result<(), Finding> {
-        // A lease of the former cluster can outlast a replay, but no other VM runs meanwhile.
-        check_running_vms(truth, record.filter(|record| record.needs_search()))?;
+        check_running_vms(truth, record.filter(|_| !truth.may_run_on_former_lease(state)))?;
         let record = record.filter(|record| record.exists());
         require!(
             !truth.is_delete_acknowledged
@@ -160,12 +162,29 @@ impl Monitor {
             record.spec(),
             lost.spec
         );
+        let cluster = state.id().expect("a backup has the cluster's id");
         self.check_saved_snapshot(cluster, truth, record)?;
         check_clean_idle(truth, record)
     }
 }
 
 impl SessionTruth {
+    /// Returns whether a host that a replay has given up may still run the latest VM, although no record
+    /// binds it. No other VM runs meanwhile.
+    fn may_run_on_former_lease(&self, state: &ClusterState) -> bool {
+        self.lost_record.is_some() && state.get_former_lease_duration().is_some()
+    }
+
+    /// Checks the VMs of session `id` that can run. During a recovery, hosts follow the lost cluster.
+    pub(super) fn check_running_vms_in(
+        &self,
+        state: &ClusterState,
+        id: &SessionId,
+    ) -> Result<(), Finding> {
+        let is_binding = state.recovery_phase().is_none() && !self.may_run_on_former_lease(state);
+        check_running_vms(self, state.get_record(id).as_deref().filter(|_| is_binding))
+    }
+
     /// Returns whether a lost cluster deleted the session. A restore undoes that only if the
     /// tombstone was not written.
     pub(crate) fn was_deleted_before_restore(&self) -> bool {
@@ -180,6 +199,10 @@ impl SessionTruth {
         previous: &Session,
         record: &Session,
     ) -> Result<(), Finding> {
+        let is_deleted = |session: &Session| session.dead_reason() == Some(DeadReason::Deleted);
+        if !is_deleted(previous) {
+            self.spec_before_delete = is_deleted(record).then(|| previous.spec().clone().into());
+        }
         let is_active = record.state() == SessionState::Active;
         if self.lost_record.is_none() {
             return Ok(());

@@ -46,7 +46,7 @@ impl Monitor {
         };
         self.report_result(Some(id), result);
         if matches!(event, VmEvent::Ran { .. } | VmEvent::Wrote { .. } | VmEvent::Answered) {
-            self.report_result(Some(id), check_running_vms(truth, record));
+            self.report_result(Some(id), truth.check_running_vms_in(committed, id));
         }
         self.report_result(Some(id), wait_result);
     }
@@ -56,9 +56,7 @@ impl Monitor {
         let MonitorState { committed, sessions, .. } = &*self.state.lock();
         for (id, truth) in sessions {
             if truth.vms.values().any(|vm| vm.host == host) {
-                let record =
-                    committed.get_record(id).filter(|_| committed.recovery_phase().is_none());
-                self.report_result(Some(id), check_running_vms(truth, record.as_deref()));
+                self.report_result(Some(id), truth.check_running_vms_in(committed, id));
             }
         }
     }

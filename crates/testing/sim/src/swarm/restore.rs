@@ -24,12 +24,26 @@ use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, 
 const MAX_RESTORE_COUNT: u64 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Replaces all replicas with ones that start from a backup.
+type RestoreBackup = fn(&Cluster, Bytes);
+
 impl Plan {
     /// Repeats a load and the restore of a backup, both under faults, and then resumes every session.
     ///
     /// The monitor checks that no recovery loses a saved snapshot, a VM that still exists, a
     /// parameter of a session or a delete.
     pub fn run_with_restore(&self, options: &RunOptions) -> RunReport {
+        self.run_with_recoveries(options, Cluster::restore_backup)
+    }
+
+    /// Like [`Self::run_with_restore`], and the archived log is lost with the replicas. It has no forks,
+    /// because only that log has the catalog.
+    pub fn run_with_import(&self, options: &RunOptions) -> RunReport {
+        Self { has_family: false, ..self.clone() }
+            .run_with_recoveries(options, Cluster::import_backup)
+    }
+
+    fn run_with_recoveries(&self, options: &RunOptions, restore: RestoreBackup) -> RunReport {
         let mut config = self.cluster.clone();
         // Recovery assumes that no request of the lost replicas arrives after their leases expired.
         config.network.max_late_delay =
@@ -64,7 +78,7 @@ impl Plan {
                         former_writers.extend(spawn_former_writer(cluster, &mut rng).await);
                     }
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
-                    self.run_recovery(cluster, backup.clone(), &mut rng).await;
+                    self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
                 }
                 cluster
@@ -124,7 +138,13 @@ impl Plan {
     }
 
     /// Restores `backup`, and disturbs the recovery while a client accepts rollbacks as early as it can.
-    async fn run_recovery(&self, cluster: &Cluster, backup: Bytes, rng: &mut ChaCha8Rng) {
+    async fn run_recovery(
+        &self,
+        cluster: &Cluster,
+        restore: RestoreBackup,
+        backup: Bytes,
+        rng: &mut ChaCha8Rng,
+    ) {
         // This host's VMs run until the end of a lease that the backup knows nothing about.
         let silent_host = Node::Host(rng.random_range(1..=self.cluster.host_count));
         let is_host_silent = rng.random_bool(0.6);
@@ -134,7 +154,7 @@ impl Plan {
                 cluster.cut_power(silent_host);
             }
         }
-        cluster.restore_backup(backup);
+        restore(cluster, backup);
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
         let faults = match rng.random() {

@@ -264,6 +264,8 @@ fn restore_keeps_an_idle_timeout_that_no_snapshot_has() {
                 script.cluster.store().set_available(true);
                 script.cluster.world().sleep(Duration::from_secs(30)).await;
             }
+            // The reply does not wait for the archive.
+            script.cluster.world().sleep(Duration::from_millis(100)).await;
             script.restore_backup(backup).await;
             script.get_session().await.idle_timeout_seconds
         };

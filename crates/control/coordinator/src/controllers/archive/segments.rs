@@ -23,9 +23,7 @@ pub(super) enum WriteError {
     Marker(#[from] StoreError),
     #[error("the object store lacks the marker of timeline {0}; check the endpoint and bucket")]
     MarkerMissing(TimelineId),
-    #[error(
-        "only a base can continue the archive, and the log has not been checked for lost commands yet"
-    )]
+    #[error("the log has not been checked for lost commands since the replicas restarted")]
     Uncompared,
     #[error(
         "the archive has commands up to index {0} that the replicas' disks have lost; recover the cluster"
@@ -205,6 +203,9 @@ impl Archiver<'_> {
             self.cluster.read(|state| (state.get_archived_timeline(), state.get_seal_index()));
         if current_timeline != Some(timeline) {
             return Ok(None);
+        }
+        if self.cluster.read(ClusterState::get_deferred_comparison).is_some() {
+            return Err(WriteError::Uncompared);
         }
         let own_base = match contents {
             SegmentContents::Base(base) => Some(base),

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::evidence::collect_evidence;
 use super::store_binding::get_archived_log;
+use super::store_witnesses::is_address_recorded;
 use crate::archive_progress::ArchiveCondition;
 use crate::gate::RecoveryGate;
 use crate::log_comparison::ComparisonStage;
@@ -49,18 +50,19 @@ impl PeerQuery for GetComparisonStage {
     }
 }
 
-/// Runs a comparison after the start, after each joint restart, and whenever the archiver finds a
-/// difference. It never returns.
+/// Runs a comparison after the start, after each joint restart, while one is deferred, and whenever the
+/// archiver finds a difference. It never returns.
 pub(crate) async fn run_log_comparisons(node: &Node) {
     loop {
         let restart_count = node.replica.get_joint_recovery_count();
         let compare = async {
             finish_comparison(node, restart_count).await;
             loop {
-                node.archive
-                    .wait_for_condition(|condition| condition == ArchiveCondition::Diverged)
-                    .await;
-                compare_with_archive(node).await.ok();
+                if node.archive.get_condition() == ArchiveCondition::Diverged
+                    || node.read(ClusterState::get_deferred_comparison).is_some()
+                {
+                    compare_with_archive(node).await.ok();
+                }
                 node.runtime.sleep(ARCHIVE_POLL_INTERVAL).await;
             }
         };
@@ -111,9 +113,6 @@ async fn finish_comparison(node: &Node, restart_count: u64) {
             }
         }
         compare_archive.await;
-        while finish_deferred_comparison(node).await.is_err() {
-            node.runtime.sleep(HOST_POLL_INTERVAL).await;
-        }
         advance(ComparisonStage::Finished);
     };
     let work = async { futures::join!(follow_peers, compare) };
@@ -162,7 +161,7 @@ fn is_position_lost(node: &Node, state: &ClusterState, position: &LogPosition) -
         || state.detect_lost_log(&identity.host, identity.incarnation, *applied_index).is_some()
 }
 
-/// Commits the index of the last command, after which the archive must have none.
+/// Commits where the log ends, so that other commands need not wait for the store.
 async fn defer_comparison(node: &Node) -> Result<(), ApiError> {
     let state = node.read_linearizable(Clone::clone).await?;
     if node.get_comparison_stage() > ComparisonStage::Hosts
@@ -178,24 +177,13 @@ async fn defer_comparison(node: &Node) -> Result<(), ApiError> {
     let has_last_id = |&index: &LogIndex| {
         last_id.is_some() && node.replica.find_last_command_id(index) == last_id
     };
-    let index = indexes.take_while(has_last_id).last();
-    let index = index.unwrap_or(state.get_confirmed_archive_index());
-    node.propose(RecoveryCommand::DeferComparison(index)).await.map(drop)
-}
-
-async fn finish_deferred_comparison(node: &Node) -> Result<(), ApiError> {
-    if let Some(index) = node.read_linearizable(ClusterState::get_uncompared_index).await?
-        && node.read(ClusterState::recovery_phase).is_none()
-    {
-        node.propose(RecoveryCommand::FinishComparison(index)).await?.ok();
-    }
-    Ok(())
+    let last_command_index = indexes.take_while(has_last_id).last().unwrap_or(applied_index);
+    node.propose(RecoveryCommand::DeferComparison { applied_index, last_command_index })
+        .await
+        .map(drop)
 }
 
 async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
-    if is_bug_planted("r14_log_check_ignores_archive") {
-        return Ok(());
-    }
     let state = node.read_linearizable(Clone::clone).await?;
     let is_cluster_new = node.replica.has_joined_new_group()
         && !node.log_comparison.has_finished_before()
@@ -205,13 +193,17 @@ async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
     }
     let to_error = |cause: &dyn std::fmt::Display| ErrorCode::Unavailable.with_message(cause);
     let end = get_archived_log(node).await.find_end_past_damage().await;
-    if let Some(end) = end.map_err(|error| to_error(&error))? {
+    let end = end.map_err(|error| to_error(&error))?;
+    if let Some(end) = end.filter(|_| !is_bug_planted("r14_log_check_ignores_archive")) {
         let position = end.position;
+        let is_base_index = end.get_newest_base().is_some_and(|base| base.index == position.index);
         let is_behind = |state: &ClusterState| {
             let logged_id = node.replica.find_last_command_id(position.index);
             let has_other_command = match logged_id.zip(end.get_last_command_id()) {
                 Some((logged_id, archived_id)) => logged_id != archived_id,
-                None => state.get_uncompared_index().is_some_and(|index| index < position.index),
+                None => state.get_deferred_comparison().is_some_and(|comparison| {
+                    comparison.detect_loss(position.index, is_base_index)
+                }),
             };
             state.store_id() == Some(position.timeline)
                 && !end.is_opening()
@@ -223,6 +215,14 @@ async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
                 position.timeline
             )));
         }
+    }
+    // It precedes the check below, which fails for a seal that the deferral keeps from being archived.
+    if let Some(comparison) = node.read(ClusterState::get_deferred_comparison)
+        && node.read(|current| {
+            current.store_id() == state.store_id() && is_address_recorded(node, current)
+        })
+    {
+        node.propose(RecoveryCommand::FinishComparison(comparison.index)).await?.ok();
     }
     if !node.has_cluster_store().await {
         return Err(to_error(&"this replica's object store may be a copy of the cluster's"));

@@ -42,7 +42,7 @@ pub(crate) async fn answer_challenge(
     State(node): State<Arc<Node>>,
     Message(FindChallenge(nonce)): Message<FindChallenge>,
 ) -> Result<Message<Option<String>>, ApiError> {
-    let lookup = async { wait_for_engine(&node).await.has_challenge(nonce).await };
+    let lookup = async { wait_for_engine(&node).await.find_challenge(nonce).await };
     match node.runtime.timeout(STORE_TIMEOUT, lookup).await {
         Ok(Ok(is_found)) => Ok(Message(is_found.then(|| node.config.store_address.clone()))),
         _ => Err(ErrorCode::Unavailable.with_message("the object store has not answered")),

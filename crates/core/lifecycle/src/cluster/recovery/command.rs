@@ -42,10 +42,16 @@ pub enum RecoveryCommand {
     /// Advances the recovery from the archived log.
     #[tag(6)]
     Replay(ReplayStep),
-    /// Records that commands follow this index before the log has been compared with the archive. Raft
-    /// may compact the entries that this comparison needs.
+    /// Begins a [`crate::DeferredComparison`], unless one is open.
     #[tag(7)]
-    DeferComparison(LogIndex),
+    DeferComparison {
+        /// The end of the log that the proposer has read.
+        #[tag(1)]
+        applied_index: LogIndex,
+        /// The index of the last command up to there. Raft's own entries follow it.
+        #[tag(2)]
+        last_command_index: LogIndex,
+    },
     /// States that the comparison which was deferred at this index has found no loss.
     #[tag(8)]
     FinishComparison(LogIndex),
@@ -56,13 +62,13 @@ impl RecoveryCommand {
         match self {
             Self::Recover(step) => transaction.apply_recovery_step(step),
             Self::Replay(step) => transaction.apply_replay_step(step),
-            Self::DeferComparison(index) => {
-                let earlier_index = transaction.state.get_uncompared_index();
-                transaction.state.recovery.uncompared_index = earlier_index.or(Some(index));
+            Self::DeferComparison { applied_index, last_command_index } => {
+                transaction.defer_comparison(applied_index, last_command_index);
                 Ok(())
             }
             Self::FinishComparison(index) => {
-                transaction.state.recovery.uncompared_index.take_if(|deferred| *deferred == index);
+                let comparison = &mut transaction.state.recovery.deferred_comparison;
+                comparison.take_if(|comparison| comparison.index == index);
                 Ok(())
             }
             Self::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),

@@ -70,7 +70,6 @@ pub(crate) struct ClusterFields {
     /// The latest counter floor up to which each recovery has replayed a whole archive.
     #[tag(6)]
     pub(crate) whole_history_floor: u64,
-    /// The index of the last command before a joint restart that has not been compared with the archive.
     #[tag(7)]
-    pub(crate) uncompared_index: Option<LogIndex>,
+    pub(crate) deferred_comparison: Option<super::lost_log::DeferredComparison>,
 }

@@ -2,6 +2,7 @@
 //!
 //! Any record may then be stale, so a recovery begins. Before version 5 the cluster only stopped.
 
+use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::cluster::transaction::Transaction;
@@ -10,16 +11,35 @@ use crate::{
     Session, SessionId, SnapshotId,
 };
 
+/// Marks where the log ended in a joint restart, until it has been compared with the archive. Raft may
+/// compact the entries that this comparison needs. No later entry is archived meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
+pub struct DeferredComparison {
+    /// The index of [`RecoveryCommand::DeferComparison`].
+    #[tag(1)]
+    pub index: LogIndex,
+    /// No entry between this index and `index` is a command.
+    #[tag(2)]
+    last_command_index: LogIndex,
+}
+
+impl DeferredComparison {
+    /// Returns whether an archive that ends at `end_index` has a command that the log lacks. Only a base
+    /// can end at an entry that is no command.
+    pub fn detect_loss(self, end_index: LogIndex, is_base_index: bool) -> bool {
+        end_index >= self.index || (end_index > self.last_command_index && !is_base_index)
+    }
+}
+
 impl ClusterState {
     /// Returns whether a host or the store has shown that the log lacks committed commands.
     pub fn is_log_lost(&self) -> bool {
         self.recovery.lost_log_index.is_some()
     }
 
-    /// Returns the index of [`RecoveryCommand::DeferComparison`], unless the archive is known to have a
-    /// later command of this log. Any later command that it has is then one that the log has lost.
-    pub fn get_uncompared_index(&self) -> Option<LogIndex> {
-        self.recovery.uncompared_index.filter(|&index| self.get_confirmed_archive_index() <= index)
+    /// Returns the comparison for which the archive's writers wait.
+    pub fn get_deferred_comparison(&self) -> Option<DeferredComparison> {
+        self.recovery.deferred_comparison
     }
 
     /// Returns the value to which the latest restore raised the counters, or 0.
@@ -86,6 +106,21 @@ impl Transaction<'_> {
             }
             Ok(())
         })
+    }
+
+    pub(crate) fn defer_comparison(
+        &mut self,
+        applied_index: LogIndex,
+        last_command_index: LogIndex,
+    ) {
+        let index = self.index();
+        // An entry that the proposer has not read may be a command.
+        let last_command_index =
+            if applied_index.next() == index { last_command_index } else { index };
+        self.state
+            .recovery
+            .deferred_comparison
+            .get_or_insert(DeferredComparison { index, last_command_index });
     }
 
     pub(crate) fn record_lost_log(&mut self, counter_floor: u64) -> Result<(), Refusal> {

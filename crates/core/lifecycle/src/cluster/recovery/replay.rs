@@ -130,7 +130,7 @@ impl ClusterState {
     }
 
     pub(super) fn start_replay(&mut self) {
-        self.recovery.uncompared_index = None;
+        self.recovery.deferred_comparison = None;
         self.recovery_phase = Some(RecoveryPhase::Loading);
         self.recovery.replay = ReplayProgress::default();
     }
@@ -292,7 +292,7 @@ impl Transaction<'_> {
             .map_err(|error| Refusal::OutOfRange(format!("the image is malformed: {error}")))?;
         let index_increase = (position.index.0 + INDEX_GAP).saturating_sub(self.index().0);
         image.recovery.index_offset = self.state.recovery.index_offset + index_increase;
-        (image.recovery.lost_log_index, image.recovery.uncompared_index) = (None, None);
+        (image.recovery.lost_log_index, image.recovery.deferred_comparison) = (None, None);
         image.recovery.replay = ReplayProgress {
             installed_position: Some(position),
             timeline: self.state.recovery.replay.timeline,
