@@ -10,7 +10,7 @@ use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Disk;
 
-use super::log_position::read_log_position;
+use super::log_position::find_cluster_position;
 use crate::host::Host;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,10 +34,9 @@ pub(crate) async fn get_host_evidence(
         sources.registered.get().filter(|host| host.identity.cluster == request.cluster)
     else {
         // A process that is not the registered agent is no witness, with or without its position.
-        let record = read_log_position(&*sources.data_disk).await.ok().flatten();
-        let position = record
-            .map(|(position, _)| position)
-            .filter(|position| position.identity.cluster == request.cluster);
+        let position = find_cluster_position(&*sources.data_disk, &request.cluster).await;
+        // An unreadable position could have shown that the replicas' bucket is an outdated copy.
+        let position = position.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
         return Ok(Message(HostEvidence { position, vms: None }));
     };
     let evidence = collect_evidence(host, request.timeline);

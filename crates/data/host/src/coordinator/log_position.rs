@@ -52,8 +52,46 @@ pub(crate) fn load_trusted_ids(host: &Host, record: Option<PositionRecord>) {
 /// Returns the first intact copy, or `None` if the file is missing or truncated.
 /// Fails with `InvalidData` if both copies are damaged, because they may have held a trusted store id.
 pub(crate) async fn read_log_position(disk: &dyn Disk) -> io::Result<Option<PositionRecord>> {
+    read_position_file(disk, FILE_NAME).await
+}
+
+/// Returns the latest position of an agent in `cluster`, also if the host has joined another cluster since.
+pub(crate) async fn find_cluster_position(
+    disk: &dyn Disk,
+    cluster: &ClusterId,
+) -> io::Result<Option<LogPosition>> {
+    for name in [FILE_NAME.to_owned(), format_copy_name(cluster)] {
+        let record = read_position_file(disk, &name).await.inspect_err(|error| {
+            tracing::warn!(%error, "cannot read {name}; if the replicas' bucket is the latest, delete that file");
+        })?;
+        if let Some((position, _)) =
+            record.filter(|(position, _)| position.identity.cluster == *cluster)
+        {
+            return Ok(Some(position));
+        }
+    }
+    Ok(None)
+}
+
+fn format_copy_name(cluster: &ClusterId) -> String {
+    format!("{FILE_NAME}.{cluster}.former")
+}
+
+/// Copies a record of another cluster than `cluster`, whose recovery still needs it to refuse an outdated bucket.
+async fn copy_foreign_position(disk: &dyn Disk, cluster: &ClusterId) -> io::Result<()> {
+    if let Ok(Some(record)) = read_log_position(disk).await
+        && record.0.identity.cluster != *cluster
+    {
+        let file = disk.open(&format_copy_name(&record.0.identity.cluster)).await?;
+        write_copies(&*file, &record).await?;
+        disk.sync_directory().await?;
+    }
+    Ok(())
+}
+
+async fn read_position_file(disk: &dyn Disk, name: &str) -> io::Result<Option<PositionRecord>> {
     for offset in COPY_OFFSETS {
-        let data = match disk.read_file_at(FILE_NAME, offset, COPY_BYTES).await {
+        let data = match disk.read_file_at(name, offset, COPY_BYTES).await {
             Ok(data) => data,
             Err(error) => match error.kind() {
                 io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => return Ok(None),
@@ -149,6 +187,9 @@ pub(crate) async fn write_log_positions(host: Arc<Host>, disk: Arc<dyn Disk>) {
             (host.get_log_position(&state), ids)
         };
         let write = async {
+            if file.is_none() {
+                copy_foreign_position(&*disk, &identity.cluster).await?;
+            }
             // The file may have been deleted. The previous handle serves at the limit on open files.
             let open_file = match open_position_file(&*disk, file.is_none()).await {
                 Ok(open_file) => file.insert(open_file),
