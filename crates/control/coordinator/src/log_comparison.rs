@@ -69,6 +69,17 @@ impl ClusterHandle {
         }
     }
 
+    /// Removes the reports of restores that would hold back the other reports of `command`, which keep
+    /// running VMs from being lost. Their host repeats them.
+    pub(crate) fn remove_waiting_restores(&self, command: &mut Command) {
+        if let Command::Host(HostCommand::Report { reports, .. }) = command
+            && self.get_comparison_stage() < ComparisonStage::Finished
+            && reports.iter().any(|report| report.event != VmEvent::Restored)
+        {
+            reports.retain(|report| report.event != VmEvent::Restored);
+        }
+    }
+
     /// Returns once `command` cannot build on a state that the comparison could show to be stale.
     pub(crate) async fn wait_for_comparison(&self, command: &Command) -> Result<(), ApiError> {
         if self.get_comparison_stage() == ComparisonStage::Finished

@@ -16,6 +16,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
 use super::conversions::to_api_error;
+use crate::controllers::recovery::store_binding::has_unchecked_address;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
 use crate::controllers::recovery::wait_for_engine;
 use crate::handle::get_cluster_id;
@@ -125,9 +126,9 @@ pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Respons
 }
 
 pub(super) async fn check_ready(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
-    (node.can_commit() && node.is_ready()).then_some("ok\n").ok_or_else(|| {
+    (node.can_commit() && node.is_ready() && !has_unchecked_address(&node)).then_some("ok\n").ok_or_else(|| {
         ErrorCode::Unavailable.with_message(
-            "the replica is catching up, recovering from a backup, without a quorum or waiting for a stalled disk",
+            "the replica is catching up, recovering, checking a new store address, without a quorum or waiting for a stalled disk",
         )
     })
 }

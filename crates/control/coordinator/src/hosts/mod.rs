@@ -117,7 +117,8 @@ pub(crate) fn get_identity(state: &ClusterState, host: &Host) -> Result<HostIden
 
 /// Commits `command` unless it is invalid. Any other refusal shows in the state.
 async fn propose_host_command(node: &Node, command: impl Into<Command>) -> Result<(), ApiError> {
-    let command = command.into();
+    let mut command = command.into();
+    node.remove_waiting_restores(&mut command);
     node.read(check_host_admission)?;
     command.validate().map_err(|refusal| ErrorCode::InvalidRequest.with_message(refusal))?;
     node.propose(command).await.map(drop)

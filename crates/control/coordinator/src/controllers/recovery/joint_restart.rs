@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::evidence::collect_evidence;
 use super::store_binding::get_archived_log;
 use super::store_witnesses::is_address_recorded;
+use super::unarchived_starts::list_unarchived_starts;
 use crate::archive_progress::ArchiveCondition;
 use crate::gate::RecoveryGate;
 use crate::log_comparison::ComparisonStage;
@@ -215,6 +216,9 @@ async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
                 position.timeline
             )));
         }
+    }
+    if !list_unarchived_starts(&state).is_empty() {
+        return Err(to_error(&"the cluster has no timeline yet"));
     }
     // It precedes the check below, which fails for a seal that the deferral keeps from being archived.
     if let Some(comparison) = node.read(ClusterState::get_deferred_comparison)

@@ -10,6 +10,7 @@ pub(crate) mod store_binding;
 pub(crate) mod store_move;
 pub(crate) mod store_witnesses;
 pub(crate) mod timelines;
+mod unarchived_starts;
 
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
@@ -57,6 +58,8 @@ pub struct RecoveryOptions {
 pub(crate) struct RecoveryState {
     /// Whether this replica has found that its store address begins no move, or has committed that move.
     is_store_move_checked: AtomicBool,
+    /// Whether a check of this replica's store has ended or is overdue since its start.
+    has_checked_store: AtomicBool,
     /// Whether this replica's latest two checks of its object store have failed, or one gets no answer.
     pub(crate) is_store_failing: AtomicBool,
     host_challenges: HostChallenges,

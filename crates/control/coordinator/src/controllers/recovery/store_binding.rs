@@ -21,11 +21,12 @@ use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::store_move::may_majority_have_moved;
+use super::store_move::{is_address_changed, may_majority_have_moved};
 use super::store_witnesses::{
     find_bound_witnesses, find_replica_witnesses, is_address_recorded, is_store_trusted,
 };
 use super::timelines::{MoveError, abandon_timeline, commit_timeline};
+use super::unarchived_starts::check_unarchived_starts;
 use crate::node::Node;
 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -92,6 +93,14 @@ pub(crate) async fn follow_store_id(node: &Node, engines: &[&SnapshotEngine]) {
     }
 }
 
+/// Returns whether this replica has a new store address that it has not tried to record yet. Only a peer
+/// with a recorded address can confirm it, so a rolling restart must not continue.
+pub(crate) fn has_unchecked_address(node: &Node) -> bool {
+    let (id, address) = (node.config.replica.id, &node.config.store_address);
+    !node.recovery.has_checked_store.load(Ordering::Relaxed)
+        && node.read(|state| is_address_changed(state, id, address))
+}
+
 /// Checks this replica's store periodically, and binds the cluster to it when that is allowed.
 pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEngine) {
     let mut has_failed = false;
@@ -101,10 +110,13 @@ pub(crate) async fn maintain_store_binding(node: &Arc<Node>, engine: &SnapshotEn
             Ok(result) => result,
             Err(_) => {
                 node.recovery.is_store_failing.store(true, Ordering::Relaxed);
+                node.recovery.has_checked_store.store(true, Ordering::Relaxed);
                 has_failed = true;
                 check.await
             }
         };
+        let has_verdict = !matches!(result, Err(BindingError::State(_)));
+        node.recovery.has_checked_store.fetch_or(has_verdict, Ordering::Relaxed);
         let delay = match &result {
             Ok(()) => MARKER_CHECK_INTERVAL,
             Err(BindingError::State(error)) => {
@@ -194,6 +206,7 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
             result => return result,
         }
     }
+    check_unarchived_starts(node, engine, &state).await?;
     // One replica with a wrong setting must not choose the store.
     let addresses = find_replica_witnesses(node, engine).await?;
     let end = get_archived_log(node).await.find_end_past_damage().await?;
