@@ -23,7 +23,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, QemuCluster, check_equal, check_that, get_eager_flags, run_case
 from harness.guests_support import describe_session
-from harness.power_support import IS_CONTROL, move_to_faulty_disk, move_to_overlay
+from harness.power_support import IS_CONTROL, move_to_faulty_disk, move_to_overlay, wait_for_position_write
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 IS_STALL = "--stall" in sys.argv[1:]
@@ -80,6 +80,8 @@ def check_writes():
     session_id = sandbox.sandbox_id
     sandbox.commands.run("head -c 8M /dev/urandom > file; head -c 8M /dev/urandom > /dev/shm/new; sync")
     cluster.checkpoint_session(session_id)
+    if FILE_SYSTEM == "btrfs":
+        wait_for_position_write(host)
     disk.sync_file_system()
     sandbox.commands.run(WRITE_COMMAND, background=True)
     fault = disk.stall_writes() if IS_STALL else disk.fail_writes()

@@ -16,7 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, QemuCluster, check_equal, check_that, get_eager_flags, run_case
 from harness.guests_support import describe_session
-from harness.power_support import IS_CONTROL, move_to_faulty_disk
+from harness.power_support import IS_CONTROL, move_to_faulty_disk, wait_for_position_write
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 READ_COMMAND = "md5sum saved /dev/shm/unsaved"
@@ -31,6 +31,7 @@ def check_unsaved_work():
     sandbox.commands.run("head -c 8M /dev/urandom > saved; sync")
     cluster.checkpoint_session(sandbox.sandbox_id)
     expected_output = sandbox.commands.run(f"echo work > /dev/shm/unsaved; {READ_COMMAND}").stdout
+    wait_for_position_write(host)
     with contextlib.nullcontext() if IS_CONTROL else disk.fail_writes():
         disk.reclaim_page_cache(host.list_vms())
     disk.reclaim_page_cache(host.list_vms())

@@ -58,7 +58,8 @@ def accept_rollback_without_puts(cluster: Cluster, session_id: str, store_proxy:
     store_proxy.request_observer = refuse_put
     if cluster.accept_rollback(session_id).status != 200 and cluster.read_disk(session_id, 1, timeout=5).status != 200:
         store_proxy.request_observer = None
-        assert wait_until(lambda: cluster.read_disk(session_id, 1).status == 200, 60), "the rollback has not ended"
+        has_ended = wait_until(lambda: cluster.accept_rollback(session_id).status == 200, 60)
+        assert has_ended, "the rollback has not ended"
 
 
 def stop_agent(cluster, supervisor, name):

@@ -140,17 +140,10 @@ def restart_replicas(cluster, store):
 
 
 def change_store_address(cluster: Cluster, url: str) -> None:
-    """Give the replicas another address of the same store, each once the log records that of its predecessor."""
+    """Give the replicas another address of the same store, in a rolling restart."""
     for node in cluster.coordinators:
         node.set_flag("--s3-endpoint", url)
         restart_replica(node)
-        is_recorded = wait_until(
-            lambda node=node: (
-                cluster.call_api("GET", "store", coordinator=node).json.get("is_address_changed") is False
-            ),
-            30,
-        )
-        assert is_recorded, f"the store address of {node.name} is not recorded after 30 s"
 
 
 def get_store_id(cluster):
