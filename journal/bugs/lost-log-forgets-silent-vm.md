@@ -15,7 +15,7 @@ leader has compared every host's hint with the log.
 the check: it dies within that round trip, or is cut off from both the store and the replicas. The replicas and the store are then
 identical to those of an intact cluster with one dead host, so only a wait could close this. Every start would then fail
 while the store refuses PUTs, and queue behind the uploads of a congested store. Those faults are in the fault model, and a
-rollback of all three disks is not. The case `recovery/lost_log_forgets_vm_without_hint` is an expected failure.
+rollback of all three disks is not. The case `recovery/lost_log_forgets_vm_without_hint` shows it.
 
 **Attempts to close it.** The evidence is only on the silent host, so either that host waits before it serves, or the replicas wait
 before they resume. Both were built and run on real processes, and removed.
@@ -34,3 +34,5 @@ host's log position as the hint is masked by any later command that changes one 
 **Tests.** `hint_shows_the_loss_of_a_vm_that_has_stored_nothing_on_a_silent_host`, also with the planted bug
 `r14_log_check_ignores_silent_hosts`; `damaged_hint_blocks_no_resume`; the case `recovery/lost_log_forgets_silent_vm`. Three
 earlier tests remove the hints, which would otherwise mask the evidence that they test.
+
+**Closed by the [archived log](../archived-log.md).** The replicas archive the activation, so the host needs no PUT and the case passes. What remains is a limit: no replica stores a segment either. `unarchived_vm_is_forgotten_only_if_every_host_that_saw_a_later_index_is_silent` asserts it.

@@ -9,7 +9,7 @@ its `template` was null, and E2B's `template_id` was empty.
 **Cause.** An eager VM of those releases keeps no page source, so `read_vm_origin` finds no template. The new agent
 writes no lineage into a VM that it adopts.
 
-**Open.** Two designs were checked against the code, and neither was built:
+**Left open at first.** Two designs were checked against the code, and neither was built:
 
 - Writing the assignment's lineage into the adopted VM cannot work. `write_vm_lineage` uses `Pager::mark_missing`, which fails once
   the VM has run, and the VM's process keeps the earlier release's code.
@@ -18,4 +18,6 @@ writes no lineage into a VM that it adopts.
 
 Without an upgrade before the restore, nothing records the template.
 
-**Test.** The case `recovery/restore_forgets_released_template`, an expected failure.
+**Test.** The case `recovery/restore_forgets_released_template`.
+
+**Closed by the [archived log](../archived-log.md).** The first base after the upgrade has the template, and the case passes. With `--no-upgrade` nothing has recorded it, which is a limit of the import.

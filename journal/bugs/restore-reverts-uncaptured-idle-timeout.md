@@ -12,7 +12,7 @@ create's hint is void.
 
 **What stays.** After 1 s the replica answers anyway, and retries in the background. The update is reverted only if that replica
 stops before the store returns, and a restore follows before the next capture. A 503 instead would make every E2B `create`
-and `set_timeout` fail in a store outage. The case `recovery/restore_reverts_idle_timeout_without_hint` is an expected failure.
+and `set_timeout` fail in a store outage. With the archived log that is a limit, which `idle_timeout_in_the_tail_reverts_and_no_data_is_lost` asserts.
 
 **Attempt to close it.** A restore reads the backup, the store and the hosts. Here the backup precedes the update, the store has
 accepted no PUT since, and an idle session has no host. Its inputs are the same with and without the update, so no restore can

@@ -37,7 +37,7 @@ removes both hints of its first rollback.
 ## A rollback that continues on an adopted VM (open)
 
 It is still answered without its hint. Until the hint or that VM's next manifest is stored, a second restore adopts a newer VM that
-the rollback gave up. The case `recovery/second_restore_revives_abandoned_vm_without_hint` is an expected failure.
+the rollback gave up. The case `recovery/second_restore_revives_abandoned_vm_without_hint` showed that, and passes since a rollback waits for the archived log.
 
 **Attempt.** The same wait was built for such a VM, and removed. `recovery/restore_reuses_number_of_interrupted_eviction` then timed out:
 it accepts an adopted VM whose host cannot reach the store, and an `evicting` session is promised to resume during a store outage.

@@ -9,6 +9,8 @@ The lost write was acknowledged, but not saved.
 **Cause.** `capture_and_upload` in `crates/data/host/src/vm/transfers.rs` reads `rollback_hint` once, after the capture. The host thus stores
 no hint until the next capture, although its PUTs succeed.
 
-**Open.** Untried: let the host store the hint as soon as an assignment has it.
+**Left open at first.** Untried: let the host store the hint as soon as an assignment has it.
 
-**Test.** The case `recovery/second_restore_drops_unsaved_kept_vm`, an expected failure.
+**Test.** The case `recovery/second_restore_drops_unsaved_kept_vm`.
+
+**Closed by the [archived log](../archived-log.md).** A rollback runs no VM before it is archived, so a second recovery replays it. The case passes.

@@ -9,7 +9,9 @@ rollback lacked a saved write.
 **Cause.** `find_acceptance_floor` in `crates/control/coordinator/src/store_witnesses.rs` finds the trial's marker and floor. The original
 cluster's incarnations are below that floor, so every id of its hosts is ignored.
 
-**Open,** if the move out of that bucket is not recorded there; the record of 42f7dba6 refuses the restore. d6d14e06 stays, because one late
+**Left open at first,** if the move out of that bucket is not recorded there; the record of 42f7dba6 refuses the restore. d6d14e06 stays, because one late
 reply blocked a recovery without it, whereas this needs a trial restore, two moves, a failed record, the wrong bucket and the flag. Untried: delete `stores/accepted/cluster-marker` from the new bucket before a move is committed.
 
-**Test.** The case `operator/trial_acceptance_confirms_former_bucket`, an expected failure.
+**Test.** The case `operator/trial_acceptance_confirms_former_bucket`.
+
+**Closed by the [archived log](../archived-log.md).** `--abandon-timeline` names one timeline, so it excuses no other. The case passes.

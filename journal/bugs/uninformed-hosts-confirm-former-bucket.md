@@ -11,7 +11,7 @@ With that marker written, it ended, and the read was stale again.
 | The only informed host answers after 2 s. | A host outside the majority was skipped after that timeout. | Every host with a lease must answer. | `slow_host_is_skipped_after_restore` |
 | The replicas first start without `--restore`. | A host that registered in the new cluster dropped the id. | `log-position` keeps the ids of three other clusters too. | `new_cluster_erases_trusted_store_id` |
 | Every informed host is off. | No running node and no object of the former bucket knows of the move. | The move is recorded in the former bucket. | `uninformed_hosts_confirm_former_bucket` |
-| The same, and the former store is off from the move until the replicas are lost. | The record cannot be written. | None | `unrecorded_move_confirms_former_bucket`, an expected failure |
+| The same, and the former store is off from the move until the replicas are lost. | The record cannot be written. | None | `unrecorded_move_confirms_former_bucket`, which passes since a move needs a seal |
 
 **The move record.** The state has the former addresses. Once its binding is committed, the proposer writes `moves/STORE` to each, with its
 new credentials, if that store has the former marker. A confirmation treats the id like one that a host trusts: it needs its marker.
