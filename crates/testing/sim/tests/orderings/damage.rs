@@ -115,6 +115,8 @@ fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>) {
         let mut config = create_config();
         (config.cache_bytes, config.timeouts.idle_timeout) = (0, Duration::from_secs(300));
         (config.engine.frame_bytes, config.engine.pack_bytes) = (4096, 4096);
+        // A restore would read a damaged pack of the working set without any verification.
+        (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (0, 0);
         run_script_with_bug(&config, planted_bug, &["DamagedRead"], async |script| {
             let (cluster, client) = (&script.cluster, &script.client);
             let template = Some(register_template(script, TEMPLATE_BYTES).await.name);

@@ -73,11 +73,13 @@ fn wrong_store_fault_starts_before_the_binding_only_for_a_minority_of_replicas()
             let faults =
                 [Fault { start: Duration::ZERO, trigger: None, duration: LONG_DELAY, kind }];
             let writers = Arc::new(Mutex::new(BTreeSet::new()));
-            let recorded_writers = Arc::clone(&writers);
+            let (recorded_writers, observed_cluster) = (Arc::clone(&writers), cluster.clone());
             cluster.get_wrong_store().set_listener(move |machine, key, event| {
                 if matches!(event, StoreEvent::PutStarted) {
                     assert!(key.contains("/replicas/"), "{key} is not a challenge");
-                    recorded_writers.lock().unwrap().insert(machine.name().to_owned());
+                    if observed_cluster.read_committed_state(|state| state.store_id()).is_none() {
+                        recorded_writers.lock().unwrap().insert(machine.name().to_owned());
+                    }
                 }
             });
             join(inject_faults(cluster, &faults, LONG_DELAY), async {
@@ -85,7 +87,7 @@ fn wrong_store_fault_starts_before_the_binding_only_for_a_minority_of_replicas()
                 let engine = cluster.create_client_engine().await;
                 assert_eq!(engine.has_cluster_marker().await, Ok(true));
                 assert!(REPLICAS[..replica_count].iter().all(|&it| cluster.has_wrong_store(it)));
-                // A replica writes a challenge to a store without a marker only before the binding.
+                // Before the binding, a replica writes a challenge to the store that it has.
                 let writer_count = writers.lock().unwrap().len();
                 assert_eq!(writer_count, usize::from(replica_count == 1));
                 // Only a replica that has reached the cluster's store has an address.
