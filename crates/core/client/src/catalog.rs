@@ -1,15 +1,21 @@
-//! Named snapshots and forks.
+//! Named snapshots, forks and templates' tags.
+
+use std::collections::BTreeMap;
 
 use http::Method;
-use sandplane_lifecycle::{CallId, Epoch, SessionId, SnapshotName};
+use sandplane_lifecycle::{CallId, SessionId, SnapshotName, TaggedName, TemplateName, TemplateTag};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     CreateSnapshot, DeleteSnapshot, ForkSession, Forks, ListSnapshots, Snapshot, SnapshotList,
+    Template, TemplateList, UpdateTags,
 };
 
 use crate::exchange::Request;
 use crate::failover::Latency;
-use crate::{Client, ClientError};
+use crate::{Cause, Client, ClientError, Outcome};
+
+/// Number of times that one call updates tags while others change them.
+const MAX_TAG_UPDATE_COUNT: usize = 8;
 
 impl Client {
     /// Creates the sessions of `request.ids` from session `id`, with every write that it acknowledged
@@ -22,16 +28,14 @@ impl Client {
         self.post_json(format!("/v1/sessions/{id}/fork"), request, Latency::Transfer).await
     }
 
-    /// Saves session `id` under an unused `name`, at `epoch` if one is given. The snapshot has every write
-    /// that was acknowledged before the call.
+    /// Saves session `id` with every write that it acknowledged before the call. `request.request_id` is
+    /// drawn unless it is given.
     pub async fn create_snapshot(
         &self,
         id: &SessionId,
-        name: &SnapshotName,
-        epoch: Option<Epoch>,
+        mut request: CreateSnapshot,
     ) -> Result<Snapshot, ClientError> {
-        let request_id = Some(CallId(self.runtime.random_u64()));
-        let request = CreateSnapshot { name: name.clone(), request_id, epoch };
+        request.request_id.get_or_insert_with(|| CallId(self.runtime.random_u64()));
         self.post_json(format!("/v1/sessions/{id}/snapshots"), &request, Latency::Transfer).await
     }
 
@@ -73,4 +77,69 @@ impl Client {
             result => result.map(|_| snapshot),
         }
     }
+
+    /// Moves `tags` to the build that `source` selects. Returns the builds of all templates.
+    pub async fn tag_template(
+        &self,
+        source: &TaggedName,
+        tags: &[TemplateTag],
+    ) -> Result<TemplateList, ClientError> {
+        let builds = self.list_templates().await?;
+        let upload_id = find_build(&builds, &source.name, Some(&source.tag))?.upload_id;
+        let changes = tags.iter().map(|tag| (tag.clone(), Some(upload_id)));
+        self.update_tags(&source.name, changes.collect()).await
+    }
+
+    /// Removes `tag` from template `name`, or all of its tags. Its sessions keep their builds.
+    pub async fn delete_template(
+        &self,
+        name: &TemplateName,
+        tag: Option<&TemplateTag>,
+    ) -> Result<TemplateList, ClientError> {
+        let builds = self.list_templates().await?;
+        find_build(&builds, name, tag)?;
+        let tags =
+            builds.into_iter().filter(|build| build.name == *name).flat_map(|build| build.tags);
+        let changes =
+            tags.filter(|other| tag.is_none_or(|tag| tag == other)).map(|tag| (tag, None));
+        self.update_tags(name, changes.collect()).await
+    }
+
+    /// Repeats the update after a conflict, which an earlier attempt of this call can have caused.
+    async fn update_tags(
+        &self,
+        name: &TemplateName,
+        tags: BTreeMap<TemplateTag, Option<u64>>,
+    ) -> Result<TemplateList, ClientError> {
+        let mut attempt_count = 0;
+        loop {
+            let update = async {
+                let generation = self.get_template_list().await?.generation;
+                let request = UpdateTags { tags: tags.clone(), generation };
+                self.post_json(format!("/v1/templates/{name}/tags"), &request, Latency::Store).await
+            };
+            attempt_count += 1;
+            match update.await {
+                Err(error)
+                    if error.code() == Some(ErrorCode::StaleEpoch)
+                        && attempt_count < MAX_TAG_UPDATE_COUNT => {}
+                Err(error) if attempt_count > 1 => return Err(error.with_outcome(Outcome::Unknown)),
+                result => return result,
+            }
+        }
+    }
+}
+
+/// Returns the build of template `name` that has `tag`, or any tag.
+fn find_build<'a>(
+    builds: &'a [Template],
+    name: &TemplateName,
+    tag: Option<&TemplateTag>,
+) -> Result<&'a Template, ClientError> {
+    let has_tag = |build: &Template| build.tags.iter().any(|own| tag.is_none_or(|tag| tag == own));
+    builds.iter().find(|build| build.name == *name && has_tag(build)).ok_or_else(|| {
+        let suffix = tag.map(|tag| format!(":{tag}")).unwrap_or_default();
+        let message = format!("template {name}{suffix} does not exist");
+        Cause::Api(ErrorCode::NotFound.with_message(message)).into()
+    })
 }

@@ -221,12 +221,17 @@ impl Client {
         self.post_json(path, &ExpectedIncarnation { incarnation }, Latency::Consensus).await
     }
 
-    /// Returns all templates.
+    /// Returns the builds of all templates.
     pub async fn list_templates(&self) -> Result<Vec<Template>, ClientError> {
-        Ok(self.get_json::<TemplateList>("/v1/templates".into(), &()).await?.templates)
+        Ok(self.get_template_list().await?.templates)
     }
 
-    /// Records a template whose objects are already in the object store.
+    /// Like [`Self::list_templates`], with the generation of their tags.
+    pub async fn get_template_list(&self) -> Result<TemplateList, ClientError> {
+        self.get_json("/v1/templates".into(), &()).await
+    }
+
+    /// Records a build whose objects are already in the object store, and moves its tags to it.
     pub async fn register_template(&self, template: &Template) -> Result<Template, ClientError> {
         self.post_json("/v1/templates".into(), template, Latency::Transfer).await
     }

@@ -54,7 +54,8 @@ pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
 pub use names::{
-    ClusterId, HostId, InvalidName, SessionId, SnapshotName, TemplateName, VmKey, VmPlatform,
+    ClusterId, HostId, InvalidName, SessionId, SnapshotName, TaggedName, TemplateName, TemplateTag,
+    VmKey, VmPlatform,
 };
 pub use network_policy::{
     Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,

@@ -165,8 +165,10 @@ define_names! {
     SessionId, "session id";
     /// Name of a host, chosen by the operator.
     HostId, "host id";
-    /// Name of an immutable base image.
+    /// Name of a template, whose tags select its builds.
     TemplateName, "template name";
+    /// Selects one build of a template.
+    TemplateTag, "template tag";
     /// Name of a snapshot in the catalog, chosen by the client.
     SnapshotName, "snapshot name";
     /// A driver with the settings on which its device state depends, such as the machine type and
@@ -174,6 +176,54 @@ define_names! {
     VmPlatform, "VM platform";
     /// Random name of a cluster, committed when it initializes.
     ClusterId, "cluster id";
+}
+
+impl Default for TemplateTag {
+    /// Returns the tag that a template's name alone selects.
+    fn default() -> Self {
+        Self(Text::new("default"))
+    }
+}
+
+/// `NAME` or `NAME:TAG`.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct TaggedName {
+    /// The template.
+    pub name: TemplateName,
+    /// One of its builds.
+    pub tag: TemplateTag,
+}
+
+impl FromStr for TaggedName {
+    type Err = InvalidName;
+
+    fn from_str(value: &str) -> Result<Self, InvalidName> {
+        Ok(match value.split_once(':') {
+            Some((name, tag)) => Self { name: name.parse()?, tag: tag.parse()? },
+            None => Self::from(value.parse::<TemplateName>()?),
+        })
+    }
+}
+
+impl TryFrom<String> for TaggedName {
+    type Error = InvalidName;
+
+    fn try_from(value: String) -> Result<Self, InvalidName> {
+        value.parse()
+    }
+}
+
+impl From<TemplateName> for TaggedName {
+    fn from(name: TemplateName) -> Self {
+        Self { name, tag: TemplateTag::default() }
+    }
+}
+
+impl fmt::Display for TaggedName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.name, self.tag)
+    }
 }
 
 impl VmPlatform {

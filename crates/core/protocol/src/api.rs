@@ -1,11 +1,11 @@
 //! Bodies and query strings of the coordinator's HTTP API.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
     Integrity, NetworkPolicy, SessionId, SessionState, SnapshotName, SnapshotOrigin, SnapshotRef,
-    TemplateName, VmId, VmPlatform, VmSize,
+    TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -50,6 +50,10 @@ pub struct Session {
     /// The base image.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,
+    /// The platform of its build of that template. Absent for stand-in VMs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub platform: Option<VmPlatform>,
     /// The session of which it is a fork, or whose named snapshot it began from. Absent once it is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -130,6 +134,10 @@ pub struct CreateSession {
     /// The base image. Default: all zeros.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,
+    /// The tag that selects a build of `template`. Default: `default`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub tag: Option<TemplateTag>,
     /// The named snapshot to start from, which determines the template and the sizes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -156,6 +164,7 @@ impl CreateSession {
         Self {
             id,
             template: None,
+            tag: None,
             snapshot: None,
             memory_bytes: None,
             disk_bytes: None,
@@ -380,11 +389,11 @@ pub struct ExpectedIncarnation {
     pub incarnation: Incarnation,
 }
 
-/// An uploaded base image: the body and the response of `POST /v1/templates`.
+/// One build of a template: the body and the response of `POST /v1/templates`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Template {
-    /// The template's name. A name always denotes the same image.
+    /// The template's name.
     #[schema(value_type = String)]
     pub name: TemplateName,
     /// Size of the guest's memory.
@@ -401,6 +410,14 @@ pub struct Template {
     pub manifest_length: u64,
     /// BLAKE3 hash of the manifest in hexadecimal.
     pub manifest_hash: String,
+    /// The tags that select this build. A registration moves them from earlier builds. Default: `default`.
+    #[serde(default = "list_default_tags")]
+    #[schema(value_type = Vec<String>)]
+    pub tags: BTreeSet<TemplateTag>,
+}
+
+fn list_default_tags() -> BTreeSet<TemplateTag> {
+    [TemplateTag::default()].into()
 }
 
 impl Template {
@@ -417,6 +434,7 @@ impl Template {
             upload_id: *upload_id,
             manifest_length: snapshot.manifest.length,
             manifest_hash: hex::encode(snapshot.manifest.hash),
+            tags: list_default_tags(),
         })
     }
 }
@@ -424,8 +442,12 @@ impl Template {
 /// Response of `GET /v1/templates`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TemplateList {
-    /// All templates, in ascending order of name.
+    /// All builds, in ascending order of name. One without tags stays while anything uses it.
     pub templates: Vec<Template>,
+    /// Rises with every change of any template's tags.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub generation: Generation,
 }
 
 /// Response of `GET /v1/cluster`: the answering replica's view, which may be stale.

@@ -1,8 +1,10 @@
-//! Bodies and query strings of the routes for named snapshots and forks.
+//! Bodies and query strings of the routes for named snapshots, forks and templates' tags.
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::{CallId, Epoch, LogIndex, SessionId, SnapshotName, TemplateName};
+use sandplane_lifecycle::{
+    CallId, Epoch, Generation, LogIndex, SessionId, SnapshotName, TemplateName, TemplateTag,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -36,15 +38,25 @@ pub struct Snapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateSnapshot {
-    /// An unused name, with the characters of a session id.
+    /// A name with the characters of a session id.
     #[schema(value_type = String)]
     pub name: SnapshotName,
+    /// Deletes the snapshot that has the name, in the same step.
+    #[serde(default)]
+    pub replace: bool,
     /// A random number that all attempts of one call share. Without it, a repeat gets `already_exists`.
     #[schema(value_type = Option<u64>)]
     pub request_id: Option<CallId>,
     /// The session's expected epoch.
     #[schema(value_type = Option<u64>)]
     pub epoch: Option<Epoch>,
+}
+
+impl CreateSnapshot {
+    /// Returns a request for a snapshot with the unused `name`.
+    pub fn new(name: SnapshotName) -> Self {
+        Self { name, replace: false, request_id: None, epoch: None }
+    }
 }
 
 /// Query of `GET /v1/snapshots`.
@@ -91,6 +103,8 @@ pub struct ForkSession {
     pub ids: Vec<SessionId>,
     /// The forks' labels. Default: the parent's.
     pub metadata: Option<BTreeMap<String, String>>,
+    /// The forks' idle timeout. Default: the parent's.
+    pub idle_timeout_seconds: Option<u64>,
     /// Leaves the forks `idle`, so that each starts at its first resume.
     #[serde(default)]
     pub idle: bool,
@@ -107,4 +121,16 @@ pub struct Forks {
     /// Why a fork was not started, by its id. It is `idle`, and can be resumed later.
     #[schema(value_type = BTreeMap<String, crate::ApiError>)]
     pub start_errors: BTreeMap<SessionId, crate::ApiError>,
+}
+
+/// Body of `POST /v1/templates/{name}/tags`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateTags {
+    /// The `upload_id` of the build to which each tag moves, or null to remove the tag.
+    #[schema(value_type = BTreeMap<String, Option<u64>>)]
+    pub tags: BTreeMap<TemplateTag, Option<u64>>,
+    /// The `generation` of the list of templates, which makes a late duplicate of the request void.
+    #[schema(value_type = u64)]
+    pub generation: Generation,
 }

@@ -101,7 +101,7 @@ async fn start_runner(
     upload_template(
         runner.cluster().client(),
         s3_config,
-        image.name,
+        image.name.into(),
         None,
         capture,
         Default::default(),

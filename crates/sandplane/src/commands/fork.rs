@@ -43,7 +43,9 @@ pub(super) async fn fork_session(
         ids.extend((0..count).map(|_| client.generate_session_id()));
     }
     let metadata = (!metadata.is_empty()).then(|| metadata.into_iter().collect());
-    let result = client.fork_session(&id, &ForkSession { ids, metadata, idle, epoch }).await;
+    let result = client
+        .fork_session(&id, &ForkSession { ids, metadata, idle, epoch, ..ForkSession::default() })
+        .await;
     let forks = result.with_context(|| format!("cannot fork session {id}"))?;
     for (id, error) in &forks.start_errors {
         print_diagnostic(format_args!("fork {id} is saved, but was not started: {error}"));

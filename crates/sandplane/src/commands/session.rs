@@ -10,7 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use sandplane_client::{Client, ClientError, Device, Outcome};
 use sandplane_lifecycle::{
-    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, SnapshotName, TemplateName,
+    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, SnapshotName, TaggedName,
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
@@ -43,8 +43,8 @@ enum SessionCommand {
         /// The session's id [default: random]
         id: Option<SessionId>,
         /// Base image [default: all zeros]
-        #[arg(long, value_name = "NAME")]
-        template: Option<TemplateName>,
+        #[arg(long, value_name = "NAME[:TAG]")]
+        template: Option<TaggedName>,
         /// Start from this named snapshot
         #[arg(long, value_name = "NAME", conflicts_with = "template")]
         snapshot: Option<SnapshotName>,
@@ -236,7 +236,8 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         } => {
             let request = CreateSession {
                 id: id.unwrap_or_else(|| client.generate_session_id()),
-                template,
+                tag: template.as_ref().map(|template| template.tag.clone()),
+                template: template.map(|template| template.name),
                 snapshot,
                 memory_bytes: memory,
                 disk_bytes: disk,

@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use clap::builder::TypedValueParser;
 use clap::{Args, Subcommand};
 use sandplane_lifecycle::{Epoch, SessionId, SnapshotName};
-use sandplane_protocol::api::{Snapshot, SnapshotList};
+use sandplane_protocol::api::{CreateSnapshot, Snapshot, SnapshotList};
 
 use super::uploads::show_upload_progress;
 use crate::RequestApplied;
@@ -28,8 +28,11 @@ enum SnapshotCommand {
     Create {
         /// The session
         id: SessionId,
-        /// An unused name, for `session create --snapshot`
+        /// A name for `session create --snapshot`
         name: SnapshotName,
+        /// Delete the snapshot that has this name, in the same step
+        #[arg(long)]
+        replace: bool,
         /// Fail unless the session has this epoch
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).map(Epoch))]
         epoch: Option<Epoch>,
@@ -51,9 +54,12 @@ pub(crate) async fn run_snapshot_command(arguments: SnapshotArguments) -> anyhow
     let SnapshotArguments { command, format, connection } = arguments;
     let client = connection.create_client()?;
     let printed = match command {
-        SnapshotCommand::Create { id, name, epoch } => {
+        SnapshotCommand::Create { id, name, replace, epoch } => {
             let session = client.get_session(&id).await?;
-            let creation = client.create_snapshot(&id, &name, epoch);
+            let creation = client.create_snapshot(
+                &id,
+                CreateSnapshot { replace, epoch, ..CreateSnapshot::new(name) },
+            );
             let snapshot = show_upload_progress(&client, &session, creation).await?;
             format.print_result(&snapshot, format_snapshots(std::slice::from_ref(&snapshot)))
         }

@@ -10,12 +10,15 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_client::Client;
-use sandplane_lifecycle::{SnapshotOrigin, TemplateName, VmPlatform, VmSize};
+use sandplane_lifecycle::{
+    InvalidName, SnapshotOrigin, TaggedName, TemplateName, TemplateTag, VmPlatform, VmSize,
+};
 use sandplane_protocol::api::{Template, TemplateList};
 use sandplane_runtime::ObjectStore;
 use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
 use sandplane_snapshot::{
     EngineConfig, ImageCapture, SnapshotEngine, UploadOptions, UploadRequest, WorkingSetHint,
+    check_listable_name,
 };
 use sandplane_vm::{Capture, Geometry, PAGE_BYTES, PageSets, RoaringBitmap};
 use sandplane_vm_qemu::{BuildStep, TemplateInputs, build_template};
@@ -44,14 +47,30 @@ enum TemplateCommand {
     /// Build a template from a root file system and a kernel, or from raw image files, upload it and register it
     #[command(visible_alias = "upload")]
     Build(Box<BuildArguments>),
-    /// List all templates
+    /// List the builds of all templates
     List,
+    /// Move tags of a template to one of its builds
+    Tag {
+        /// The build
+        #[arg(value_name = "NAME[:TAG]")]
+        source: TaggedName,
+        /// The tags; `default` is the one that the name alone selects
+        #[arg(required = true)]
+        tags: Vec<TemplateTag>,
+    },
+    /// Remove one tag of a template, or all; sessions keep their builds
+    Delete {
+        /// The template, or one of its tags
+        #[arg(value_name = "NAME[:TAG]", value_parser = parse_deletion_target)]
+        target: (TemplateName, Option<TemplateTag>),
+    },
 }
 
 #[derive(Args)]
 struct BuildArguments {
-    /// The template's name, which always denotes this image
-    name: TemplateName,
+    /// The template's name, and the tag that moves to this build [default tag: default]
+    #[arg(value_name = "NAME[:TAG]")]
+    name: TaggedName,
     /// Root file system of a QEMU guest: a directory, or a tar archive such as `docker export` writes
     #[arg(long, value_name = "PATH", requires_all = ["kernel", "guest_programs"], conflicts_with_all = ["memory_image", "disk_image"])]
     rootfs: Option<PathBuf>,
@@ -91,16 +110,28 @@ struct BuildArguments {
 pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow::Result<()> {
     let TemplateArguments { command, format, connection } = arguments;
     let client = connection.create_client()?;
-    let TemplateCommand::Build(build) = command else {
-        let list = TemplateList { templates: client.list_templates().await? };
-        return format.print_result(&list, format_templates(&list.templates));
+    let print_list =
+        |list: TemplateList| format.print_result(&list, format_templates(&list.templates));
+    let build = match command {
+        TemplateCommand::Build(build) => build,
+        TemplateCommand::List => return print_list(client.get_template_list().await?),
+        TemplateCommand::Tag { source, tags } => {
+            return print_list(client.tag_template(&source, &tags).await?)
+                .context(crate::RequestApplied);
+        }
+        TemplateCommand::Delete { target: (name, tag) } => {
+            let list = client.delete_template(&name, tag.as_ref()).await?;
+            return print_list(list).context(crate::RequestApplied);
+        }
     };
     let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
     let geometry = Geometry { size, page_bytes: PAGE_BYTES };
     let s3_config = connection.read_s3_config(&build.s3)?;
     let template = match (build.rootfs, build.kernel, build.guest_programs) {
         (Some(rootfs), Some(kernel), Some(guest_programs)) => {
-            require_unused_name(&client, &build.name).await?;
+            // These fail before the long build.
+            check_listable_name(build.name.name.as_str())?;
+            client.get_cluster().await?;
             let inputs = TemplateInputs {
                 rootfs,
                 kernel,
@@ -144,27 +175,22 @@ fn print_build_step(step: BuildStep) {
     });
 }
 
-async fn require_unused_name(client: &Client, name: &TemplateName) -> anyhow::Result<()> {
-    sandplane_snapshot::check_listable_name(name.as_str())?;
-    let templates = client.list_templates().await?;
-    ensure!(
-        templates.iter().all(|it| it.name != *name),
-        "template {name} already exists, and cannot be replaced"
-    );
-    Ok(())
+fn parse_deletion_target(text: &str) -> Result<(TemplateName, Option<TemplateTag>), InvalidName> {
+    let TaggedName { name, tag } = text.parse()?;
+    Ok((name, text.contains(':').then_some(tag)))
 }
 
-/// Uploads `capture` to the cluster's store and registers it as the new template `name`.
+/// Uploads `capture` to the cluster's store and registers it as the build that `name` and `tag` select.
 /// `working_set` has the pages that every session's first answer probably reads.
 pub(crate) async fn upload_template(
     client: &Client,
     s3_config: S3Config,
-    name: TemplateName,
+    TaggedName { name, tag }: TaggedName,
     platform: Option<VmPlatform>,
     capture: Arc<dyn Capture>,
     working_set: PageSets,
 ) -> anyhow::Result<Template> {
-    require_unused_name(client, &name).await?;
+    check_listable_name(name.as_str())?;
     let runtime = create_runtime();
     let store: Arc<dyn ObjectStore> = Arc::new(S3Store::new(s3_config)?);
     let engine = SnapshotEngine::new(
@@ -188,7 +214,7 @@ pub(crate) async fn upload_template(
     let snapshot = watch_upload(&engine, total_bytes, upload).await??;
     let template =
         Template::from_snapshot(&snapshot, size).context("the upload is not a template")?;
-    Ok(client.register_template(&template).await?)
+    Ok(client.register_template(&Template { tags: [tag].into(), ..template }).await?)
 }
 
 /// Fails if the store is unreachable, or is not the one that the cluster's hosts read.
@@ -248,7 +274,11 @@ fn format_templates(templates: &[Template]) -> String {
             ByteSize(template.memory_bytes).to_string(),
             ByteSize(template.disk_bytes).to_string(),
             template.platform.as_ref().map_or("stand-in", VmPlatform::as_str).to_owned(),
+            match Vec::from_iter(template.tags.iter().map(TemplateTag::as_str)).join(",") {
+                tags if tags.is_empty() => "-".to_owned(),
+                tags => tags,
+            },
         ]
     });
-    format_table(["NAME", "MEMORY", "DISK", "PLATFORM"], rows)
+    format_table(["NAME", "MEMORY", "DISK", "PLATFORM", "TAGS"], rows)
 }

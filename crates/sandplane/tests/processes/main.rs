@@ -33,6 +33,7 @@ mod paging;
 mod replicas;
 mod roll;
 mod support;
+mod templates;
 mod tls;
 mod upgrade;
 mod verdicts;

@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use hex::FromHex;
 use http::StatusCode;
 use sandplane_lifecycle::{
-    CatalogCommand, ManifestDigest, SnapshotOrigin, SnapshotRef, Template, VmSize,
+    CatalogCommand, ClusterState, ManifestDigest, SnapshotOrigin, SnapshotRef, Template,
+    TemplateName, VmSize,
 };
-use sandplane_protocol::json::JsonBody;
+use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::server::encode_metrics;
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
 
+use super::commit;
 use super::conversions::to_api_error;
 use crate::controllers::recovery::store_binding::has_unchecked_address;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
@@ -27,7 +29,7 @@ use crate::node::Node;
 /// repeats all of them, so a store that needs longer than this registers no template.
 const TEMPLATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(150);
 
-/// List all templates.
+/// List the builds of all templates.
 #[utoipa::path(
     get, path = "/v1/templates",
     responses((status = 200, description = "The templates", body = api::TemplateList), (status = "default", description = "Error", body = ApiError))
@@ -35,20 +37,39 @@ const TEMPLATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(150);
 pub(super) async fn list_templates(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<api::TemplateList>, ApiError> {
-    let state = node.read_linearizable(Clone::clone).await?;
-    let templates = state
-        .templates()
-        .filter_map(|it| api::Template::from_snapshot(&it.snapshot, it.size))
-        .collect();
-    Ok(Json(api::TemplateList { templates }))
+    node.read_linearizable(to_template_list).await.map(Json)
 }
 
-/// Register a base image that is completely in the object store.
+fn to_template_list(state: &ClusterState) -> api::TemplateList {
+    let describe_build = |build: &Template| {
+        let template = api::Template::from_snapshot(&build.snapshot, build.size)?;
+        Some(api::Template { tags: state.list_build_tags(build), ..template })
+    };
+    let mut templates: Vec<_> = state.templates().filter_map(describe_build).collect();
+    templates.sort_by(|left, right| left.name.cmp(&right.name));
+    api::TemplateList { templates, generation: state.get_tag_generation() }
+}
+
+/// Move or remove tags of a template. A template without tags is deleted, and its sessions stay.
+#[utoipa::path(
+    post, path = "/v1/templates/{name}/tags", params(("name" = String, Path)), request_body = api::UpdateTags,
+    responses((status = 200, description = "The templates", body = api::TemplateList), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn update_tags(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<TemplateName>>,
+    JsonBody(request): JsonBody<api::UpdateTags>,
+) -> Result<Json<api::TemplateList>, ApiError> {
+    commit(&node, CatalogCommand::UpdateTags(name, request.generation, request.tags)).await?;
+    Ok(Json(node.read(to_template_list)))
+}
+
+/// Register a base image that is completely in the object store, and move its tags to it.
 #[utoipa::path(
     post, path = "/v1/templates", request_body = api::Template,
     responses(
-        (status = 201, description = "The new template", body = api::Template),
-        (status = 200, description = "The same template exists", body = api::Template),
+        (status = 201, description = "The new build", body = api::Template),
+        (status = 200, description = "The same build exists", body = api::Template),
         (status = "default", description = "Error", body = ApiError),
     )
 )]
@@ -72,16 +93,18 @@ pub(super) async fn add_template(
         },
     };
     check_upload_is_stored(&node, &template).await?;
-    let accepted =
-        node.propose(CatalogCommand::AddTemplate(template)).await?.map_err(to_api_error)?;
+    let accepted = node
+        .propose(CatalogCommand::AddBuild(template, request.tags.clone()))
+        .await?
+        .map_err(to_api_error)?;
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
 }
 
-/// Fails if the name of `template` is new, and the cluster's store lacks its manifest. The builder may have
+/// Fails if the upload of `template` is new, and the cluster's store lacks its manifest. The builder may have
 /// uploaded it to a copy of the bucket, which has the marker too.
 async fn check_upload_is_stored(node: &Node, template: &Template) -> Result<(), ApiError> {
-    let name = &template.name;
-    if node.read(|state| state.templates().any(|it| it.name == *name)) {
+    let (name, upload_id) = template.get_upload();
+    if node.read(|state| state.find_build(name, upload_id).is_some()) {
         return Ok(());
     }
     let to_error = |cause: &dyn std::fmt::Display| {

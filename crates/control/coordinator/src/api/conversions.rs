@@ -13,6 +13,8 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         Refusal::UnknownSession(_)
         | Refusal::UnknownHost(_)
         | Refusal::UnknownTemplate(_)
+        | Refusal::UnknownTag(..)
+        | Refusal::UnknownBuild(..)
         | Refusal::UnknownSnapshot(_) => ErrorCode::NotFound,
         Refusal::SessionExists(_) | Refusal::TemplateExists(_) | Refusal::SnapshotExists(_) => {
             ErrorCode::AlreadyExists
@@ -106,7 +108,8 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
             .host()
             .filter(|_| session.state() == SessionState::Evicting)
             .and_then(|id| Some(state.get_host(id)?.url().to_string())),
-        template: spec.template.as_ref().map(|template| template.name.clone()),
+        template: spec.template.as_ref().map(|build| build.get_upload().0.clone()),
+        platform: spec.get_platform().cloned(),
         parent: session.get_source().map(|source| source.parent.clone()),
         snapshot: session.get_source().and_then(|source| source.snapshot.clone()),
         memory_bytes: spec.size.memory_bytes,

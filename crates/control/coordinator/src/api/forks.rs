@@ -1,6 +1,7 @@
 //! Forking a session (R36).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -83,7 +84,8 @@ async fn create_children(
         is_repeat().map(|_| index)
     };
     let (lookup_index, point) = try_join(lookups, save_for_entry(node, parent, epoch)).await?;
-    let request = ForkRequest { point, ids: ids.clone(), metadata, lookup_index };
+    let idle_timeout = request.idle_timeout_seconds.map(Duration::from_secs);
+    let request = ForkRequest { point, ids: ids.clone(), metadata, lookup_index, idle_timeout };
     Ok(node.propose(CatalogCommand::Fork(request)).await?.map_err(to_entry_error)?.is_new)
 }
 

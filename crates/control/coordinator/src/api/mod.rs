@@ -51,7 +51,7 @@ use crate::node::Node;
         verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
-        hosts::confirm_host_lost, cluster::list_templates, cluster::add_template,
+        hosts::confirm_host_lost, cluster::list_templates, cluster::add_template, cluster::update_tags,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
@@ -106,6 +106,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/verify", post(fleet::verify_host))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
+        .route("/v1/templates/{name}/tags", post(cluster::update_tags))
         .route_layer(admit(Role::Operator, &admission.operator_requests))
         .route(
             "/v1/backup",

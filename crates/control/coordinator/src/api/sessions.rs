@@ -51,6 +51,7 @@ pub(super) async fn create_session(
     let api::CreateSession {
         id,
         template,
+        tag,
         snapshot,
         memory_bytes,
         disk_bytes,
@@ -69,6 +70,7 @@ pub(super) async fn create_session(
     let request = NewSession {
         id: id.clone(),
         template,
+        tag,
         snapshot,
         memory_bytes,
         disk_bytes,

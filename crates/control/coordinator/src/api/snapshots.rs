@@ -33,24 +33,28 @@ pub(super) async fn create_snapshot(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::CreateSnapshot>,
 ) -> Result<(StatusCode, Json<api::Snapshot>), ApiError> {
-    let api::CreateSnapshot { name, request_id, epoch } = request;
+    let api::CreateSnapshot { name, replace, request_id, epoch } = request;
     let request_id = request_id.unwrap_or_else(|| CallId(node.runtime.random_u64()));
-    let is_repeat = read_recovered_state(&node).await?.is_repeated_snapshot(&name, request_id);
+    let is_repeat =
+        read_recovered_state(&node).await?.is_repeated_snapshot(&name, request_id, replace);
     let mut is_new = false;
     if !is_repeat.map_err(to_api_error)? {
         let point = save_for_entry(&node, &id, epoch).await?;
-        let command = CatalogCommand::CreateSnapshot(point, name.clone(), request_id).into();
+        let command =
+            CatalogCommand::CreateSnapshot { point, name: name.clone(), request_id, replace }
+                .into();
         let outcome = node.propose_with_timeout(command, ARCHIVE_TIMEOUT, || {}).await?;
         is_new = outcome.map_err(to_entry_error)?.is_new;
     }
     let snapshot = node.read(|state| {
-        let is_own = state.is_repeated_snapshot(&name, request_id) == Ok(true);
+        let is_own = state.is_repeated_snapshot(&name, request_id, false) == Ok(true);
         state.require_snapshot(&name).ok().filter(|_| is_own).map(|own| to_api_snapshot(own))
     });
     // A 4xx would claim that nothing was applied.
     let snapshot = snapshot.ok_or_else(|| {
-        ErrorCode::Unavailable
-            .with_message(format_args!("snapshot {name} was deleted during the request"))
+        ErrorCode::Unavailable.with_message(format_args!(
+            "snapshot {name} was deleted or replaced during the request"
+        ))
     })?;
     if snapshot.session != id {
         return Err(to_api_error(Refusal::SnapshotExists(name)));
@@ -133,7 +137,7 @@ fn to_api_snapshot(snapshot: &NamedSnapshot) -> api::Snapshot {
         name: snapshot.get_name().clone(),
         generation: source.entry,
         session: source.parent.clone(),
-        template: spec.template.as_ref().map(|template| template.name.clone()),
+        template: spec.template.as_ref().map(|build| build.get_upload().0.clone()),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
         saved_at: jiff::Timestamp::from_millisecond(snapshot.get_unix_millis()).unwrap_or_default(),

@@ -13,9 +13,11 @@ use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
+use super::conversions::to_api_error;
 use super::conversions::to_api_session;
 use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
+use sandplane_lifecycle::{ClusterState, Refusal};
 
 const AWAITED_EVENT: &str = "the verification of the snapshot";
 
@@ -48,7 +50,18 @@ pub(super) async fn report_template_damage(
     State(node): State<Arc<Node>>,
     Checked(Path(name)): Checked<Path<TemplateName>>,
 ) -> Result<StatusCode, ApiError> {
-    commit(&node, CatalogCommand::ReportTemplateDamage(name)).await?;
+    let list_builds = |state: &ClusterState| {
+        let builds =
+            state.templates().filter(|build| build.name == name || *build.get_upload().0 == name);
+        builds.map(|build| build.name.clone()).collect::<Vec<_>>()
+    };
+    let builds = node.read_linearizable(list_builds).await?;
+    if builds.is_empty() {
+        return Err(to_api_error(Refusal::UnknownTemplate(name)));
+    }
+    for build in builds {
+        commit(&node, CatalogCommand::ReportTemplateDamage(build)).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -4,7 +4,8 @@ use sandplane_encoding::Numbered;
 
 use crate::{
     Attempt, DeadReason, Epoch, Generation, HostId, Incarnation, LogIndex, ResumeStage,
-    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, VmId, VmPlatform,
+    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, TemplateTag, VmId,
+    VmPlatform,
 };
 
 /// The result of a command.
@@ -164,11 +165,19 @@ pub enum Refusal {
     AwaitingFormerLeases,
     /// The objects of the upload may have been deleted.
     #[error(
-        "the upload of template {0} was idle for too long before its registration, and its objects \
-         are deleted; build the template again"
+        "the upload of template {0} was idle for too long before its registration, or is no longer \
+         used, and its objects are deleted; build the template again"
     )]
     #[tag(203)]
     UploadAbandoned(TemplateName),
+    /// The template has no such tag.
+    #[error("template {0} has no tag {1}")]
+    #[tag(207)]
+    UnknownTag(TemplateName, TemplateTag),
+    /// The template has no such build.
+    #[error("template {0} has no build with upload_id {1}")]
+    #[tag(208)]
+    UnknownBuild(TemplateName, u64),
     /// No such named snapshot.
     #[error("snapshot {0} does not exist")]
     #[tag(204)]

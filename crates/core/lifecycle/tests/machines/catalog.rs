@@ -18,7 +18,13 @@ fn create_fork(point: &SavePoint, ids: &[&str]) -> CatalogCommand {
         ids,
         metadata: None,
         lookup_index: None,
+        idle_timeout: None,
     })
+}
+
+fn create_snapshot(point: &SavePoint, request_id: u64, replace: bool) -> CatalogCommand {
+    let (point, name, request_id) = (point.clone(), parse_name("n"), CallId(request_id));
+    CatalogCommand::CreateSnapshot { point, name, request_id, replace }
 }
 
 /// Returns a cluster in which `s` is idle, and a checkpoint request that its snapshot covers.
@@ -120,9 +126,7 @@ fn child_with_a_corrupt_snapshot_keeps_everything_that_it_may_have_inherited() {
 fn late_duplicates_neither_revive_a_snapshot_nor_delete_its_successor() {
     let (mut fixture, point) = create_idle_parent();
     let name: SnapshotName = parse_name("n");
-    let create = |request_id| {
-        CatalogCommand::CreateSnapshot(point.clone(), name.clone(), CallId(request_id))
-    };
+    let create = |request_id| create_snapshot(&point, request_id, false);
     let delete = CatalogCommand::DeleteSnapshot(name.clone(), fixture.commit(create(1)).index);
     assert!(!fixture.assert_no_effect(create(1)).unwrap().is_new);
     assert_eq!(fixture.assert_no_effect(create(2)), Err(Refusal::SnapshotExists(name.clone())));
@@ -131,13 +135,18 @@ fn late_duplicates_neither_revive_a_snapshot_nor_delete_its_successor() {
     assert_eq!(fixture.assert_no_effect(create(1)), Err(Refusal::SnapshotDeleted(name.clone())));
     fixture.commit(create(2));
     fixture.assert_no_effect(delete).unwrap();
+
+    assert!(fixture.commit(create_snapshot(&point, 3, true)).is_new);
+    assert_eq!(list_loans(&fixture).len(), 1);
+    let refusal = fixture.assert_no_effect(create_snapshot(&point, 2, true));
+    assert_eq!(refusal, Err(Refusal::SnapshotDeleted(name)));
 }
 
 #[test]
 fn create_from_a_snapshot_is_repeatable_after_its_delete_and_keeps_nothing_if_it_fails() {
     let (mut fixture, point) = create_idle_parent();
     let name: SnapshotName = parse_name("n");
-    let id = fixture.commit(CatalogCommand::CreateSnapshot(point, name.clone(), CallId(1))).index;
+    let id = fixture.commit(create_snapshot(&point, 1, false)).index;
     let request = NewSession { snapshot: Some(name.clone()), ..create_request("c") };
     let resized = NewSession { memory_bytes: Some(4096), ..request.clone() };
     let refusal = fixture.assert_no_effect(SessionCommand::Create(resized, None));
@@ -157,4 +166,25 @@ fn create_from_a_snapshot_is_repeatable_after_its_delete_and_keeps_nothing_if_it
     }
     assert_eq!(list_loans(&fixture), []);
     assert_eq!(fixture.assert_no_effect(create), Err(Refusal::UnknownSnapshot(name)));
+}
+
+#[test]
+fn fork_has_the_network_policy_and_the_idle_timeout_of_its_parent() {
+    let (mut fixture, point) = create_idle_parent();
+    let (session, generation) = (get_session_id(), Generation(0));
+    let policy = NetworkPolicy { allow_internet_access: true, ..NetworkPolicy::default() };
+    let timeout = Some(std::time::Duration::from_secs(7));
+    fixture.commit(SessionCommand::UpdateIdleTimeout {
+        session: session.clone(),
+        generation,
+        timeout,
+    });
+    fixture.commit(SessionCommand::UpdateNetworkPolicy {
+        session,
+        generation,
+        policy: policy.clone(),
+    });
+    fixture.commit(create_fork(&point, &["c"]));
+    let child = fixture.state.require_session(&parse_name("c")).unwrap();
+    assert_eq!((child.network().get_policy(), child.idle_timeout()), (&policy, timeout));
 }

@@ -21,6 +21,7 @@ pub(crate) fn create_request(id: &str) -> NewSession {
         id: parse_name(id),
         template: None,
         snapshot: None,
+        tag: None,
         memory_bytes: None,
         disk_bytes: None,
         metadata: BTreeMap::new(),

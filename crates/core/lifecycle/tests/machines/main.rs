@@ -17,5 +17,6 @@ mod resumes;
 mod retention;
 mod rules;
 mod sessions;
+mod templates;
 mod tombstones;
 mod vm;

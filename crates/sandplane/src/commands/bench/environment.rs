@@ -132,7 +132,7 @@ impl RealEnvironment<'_> {
         upload_template(
             self.client,
             s3_config,
-            image.name.clone(),
+            image.name.clone().into(),
             None,
             Arc::new(capture),
             image.working_set.clone(),

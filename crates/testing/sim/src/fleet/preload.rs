@@ -181,6 +181,7 @@ impl Preloader {
         self.apply(SessionCommand::Create(
             NewSession {
                 snapshot: None,
+                tag: None,
                 max_unsaved_age: None,
                 network: Default::default(),
                 id: id.clone(),

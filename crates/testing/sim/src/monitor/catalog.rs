@@ -3,9 +3,11 @@
 //! What each needs comes from the monitor's own restores, and not from the state's list of lenders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use sandplane_lifecycle::{
-    CatalogCommand, Command, LogIndex, Outcome, Session, SessionId, SnapshotId,
+    CatalogCommand, Command, DeadReason, LogIndex, Outcome, Session, SessionId, SnapshotId,
+    Template,
 };
 use sandplane_testpoint::record_coverage;
 
@@ -24,7 +26,9 @@ pub(crate) struct CatalogTruth {
 /// Returns the session of which `command` creates an entry.
 pub(super) fn get_entry_parent(command: &Command) -> Option<SessionId> {
     match command {
-        Command::Catalog(CatalogCommand::CreateSnapshot(point, ..)) => Some(point.session.clone()),
+        Command::Catalog(CatalogCommand::CreateSnapshot { point, .. }) => {
+            Some(point.session.clone())
+        }
         Command::Catalog(CatalogCommand::Fork(request)) => Some(request.point.session.clone()),
         _ => None,
     }
@@ -79,6 +83,35 @@ impl MonitorState {
         };
         self.catalog.parents.contains(owner)
             && (self.is_needed_by_named_snapshot(key) || self.sessions.iter().any(has_root))
+    }
+
+    /// Checks that the deleted object `key` is not of a build that is registered, or that a session or a
+    /// named snapshot has.
+    pub(super) fn check_template_object(&self, key: &str) -> Result<(), Finding> {
+        if key.split('/').nth(2) != Some("templates") {
+            return Ok(());
+        }
+        let is_owner = |build: &Template| {
+            let (name, upload_id) = build.get_upload();
+            key.contains(&format!("/templates/{name}/{upload_id:016x}/"))
+        };
+        let is_user = |session: Arc<Session>| {
+            session.dead_reason() != Some(DeadReason::Deleted)
+                && session.spec().template.as_deref().is_some_and(is_owner)
+        };
+        let has_key = |truth: &SessionTruth| {
+            truth.saved.as_ref().is_some_and(|saved| saved.keys.contains(key))
+        };
+        require!(
+            !(self.committed.templates().any(is_owner)
+                || self.committed.list_sessions(None, None, None).any(is_user)
+                || self.sessions.values().any(has_key)
+                || self.is_needed_by_named_snapshot(key)),
+            P1,
+            "template_object_deleted",
+            "{key} was deleted, but its build is registered or in use"
+        );
+        Ok(())
     }
 
     /// Checks that no other session and no named snapshot needs the deleted object `key` of `owner`.

@@ -65,6 +65,9 @@ impl Monitor {
         if !(key.starts_with("archive/") && self.store.is_condition_ignored()) {
             self.report_result(session, check_object_change(truth.as_deref(), key, event));
         }
+        if matches!(event, StoreEvent::Deleted { .. }) {
+            self.report_result(None, state.check_template_object(key));
+        }
         if let Some(id) = session
             && let Some(truth) = state.sessions.get(id)
             && matches!(event, StoreEvent::Deleted { .. })
@@ -111,7 +114,11 @@ fn check_object_change(
     let is_needed = || match truth {
         Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
         // A replica deletes its challenge, and trims the archived log.
-        None => key.split('/').nth(2) != Some("replicas") && !key.starts_with("archive/"),
+        // `check_template_object` examines the objects of templates.
+        None => {
+            !matches!(key.split('/').nth(2), Some("replicas" | "templates"))
+                && !key.starts_with("archive/")
+        }
     };
     require!(
         !matches!(event, StoreEvent::Deleted { .. }) || !is_needed(),

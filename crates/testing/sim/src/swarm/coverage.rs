@@ -153,6 +153,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "stale_report_rejected",
     "store_moved",
     "suspicion_cleared",
+    "template_build_removed",
     "template_damaged",
     "template_registered",
     "unattended_writes_saved",

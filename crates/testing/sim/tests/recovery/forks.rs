@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{SessionId, SnapshotName};
-use sandplane_protocol::api::{CreateSession, ForkSession, ResumeSession};
+use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession};
 use sandplane_protocol::guest::Device;
 
 use crate::support::{RETENTION, Script, assert_result};
@@ -37,7 +37,7 @@ fn replay_keeps_a_fork_and_a_snapshot_that_the_backup_lacks() {
         let (client, name): (_, SnapshotName) = (&script.client, "named".parse().unwrap());
         let backup = client.export_backup().await.unwrap();
         script.create_idle_session(7).await;
-        client.create_snapshot(&script.id, &name, None).await.unwrap();
+        client.create_snapshot(&script.id, CreateSnapshot::new(name.clone())).await.unwrap();
         let child = replace_by_fork(script).await;
         script.cluster.restore_backup(backup);
         wait_for_sweeps(script).await;

@@ -139,7 +139,7 @@ fn failing_collection_is_counted() {
 }
 
 #[test]
-fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_imported() {
+fn unregistered_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_imported() {
     for (is_restored, is_imported) in [(false, false), (true, false), (false, true)] {
         let count_objects = async |script: &Script| {
             let count_after_sweeps = async || {
@@ -158,6 +158,8 @@ fn other_uploads_of_a_registered_template_are_swept_unless_the_cluster_was_impor
             script.upload_template(2).await;
             let unregistered_counts = count_after_sweeps().await;
             script.client.register_template(&template).await.unwrap();
+            // The other upload could still become a later build, so it must first stay idle.
+            script.cluster.world().sleep(24 * script.cluster.config().sweep_interval).await;
             (unregistered_counts, count_after_sweeps().await)
         };
         assert_result(None, count_objects, ([2, 2], [2, if is_imported { 2 } else { 0 }]));

@@ -52,6 +52,7 @@ pub(crate) async fn run_collector(node: &Node, engine: &SnapshotEngine) {
         collector.take_over_shares(),
         collector.sweep_sessions(),
         collector.sweep_templates(),
+        collector.collect_unused_builds(),
         records::remove_deleted_records(node, engine),
         records::sweep_removed_sessions(node, engine),
     );

@@ -1,13 +1,14 @@
-//! Collecting the template builds that were interrupted, or that lost their name to another.
+//! Collecting the template builds that were interrupted, or that nothing uses any more.
 //!
-//! A name is registered once, so no other upload of it can ever be used. For a free name, nothing
-//! distinguishes a failed build from a paused one. An upload that has stopped growing is therefore first
-//! abandoned in the log, which makes its registration fail. Both arguments need the whole log.
+//! Nothing distinguishes a failed build from a paused one. An upload that has stopped growing is therefore
+//! first abandoned in the log, which makes its registration fail. So is that of a removed build. Both need
+//! the whole log.
 
 use std::time::Duration;
 
-use sandplane_lifecycle::{CatalogCommand, SnapshotOrigin, Template, TemplateName};
+use sandplane_lifecycle::{CatalogCommand, TemplateName};
 use sandplane_snapshot::TemplateUploads;
+use sandplane_testpoint::record_coverage;
 
 use super::{CollectionError, Collector, Target};
 use crate::DEFAULT_SWEEP_INTERVAL;
@@ -15,6 +16,7 @@ use crate::gate::RecoveryGate;
 
 /// A short `sweep_interval` must not end a build that is only slow.
 const MAX_SWEEPS_PER_COMPARISON: u32 = 12;
+const BUILD_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 impl Collector<'_> {
@@ -54,26 +56,52 @@ impl Collector<'_> {
         keys: &[String],
         has_stopped: bool,
     ) -> Result<(), CollectionError> {
-        let (node, engine) = (self.node, self.engine);
-        let template =
-            node.read(|state| state.templates().find(|template| template.name == *name).cloned());
-        match template {
-            Some(template) if !is_upload_of(&template, *upload_id) && node.has_whole_log() => {
-                // The repeat changes nothing, and returns once the registration is archived (R29).
-                node.propose(CatalogCommand::AddTemplate(template)).await??;
-                engine.delete_template_upload(keys).await?;
-            }
-            None if has_stopped => {
-                node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await??;
-                tracing::info!(template = %name, upload_id, "deleting an upload that was never registered");
-                engine.delete_template_upload(keys).await?;
-            }
-            _ => {}
+        let is_collectable = self.node.read(|state| {
+            state.is_upload_abandoned(name, *upload_id)
+                || (has_stopped && state.find_build(name, *upload_id).is_none())
+        });
+        if is_collectable && self.node.has_whole_log() {
+            // A repeat changes nothing, and returns once the abandonment is archived (R29).
+            self.node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await??;
+            tracing::info!(template = %name, upload_id, "deleting an upload that nothing uses");
+            self.engine.delete_template_upload(keys).await?;
         }
         Ok(())
     }
-}
 
-fn is_upload_of(template: &Template, id: u64) -> bool {
-    matches!(template.snapshot.origin, SnapshotOrigin::Template { upload_id, .. } if upload_id == id)
+    /// As the leader, removes the builds that have no tag and no user, and deletes their objects. The sweep
+    /// completes what a failure leaves.
+    pub(super) async fn collect_unused_builds(&self) {
+        let node = self.node;
+        loop {
+            node.runtime.sleep(node.config.sweep_interval.min(BUILD_POLL_INTERVAL)).await;
+            if node.is_leader()
+                && node.has_whole_log()
+                && let Err(error) = self.remove_unused_builds().await
+            {
+                tracing::debug!(%error, "cannot collect the unused builds of templates");
+            }
+        }
+    }
+
+    async fn remove_unused_builds(&self) -> Result<(), CollectionError> {
+        let state = self.node.read(Clone::clone);
+        let (generation, counter_floor) = (state.get_tag_generation(), state.get_counter_floor());
+        let names: Vec<_> =
+            state.list_unused_builds().into_iter().map(|build| build.name.clone()).collect();
+        drop(state);
+        if names.is_empty() {
+            return Ok(());
+        }
+        for name in names {
+            self.node
+                .propose(CatalogCommand::RemoveBuild { name, generation, counter_floor })
+                .await??;
+            record_coverage("template_build_removed");
+        }
+        for (upload, keys) in &self.engine.list_template_uploads().await? {
+            self.collect_upload(upload, keys, false).await?;
+        }
+        Ok(())
+    }
 }

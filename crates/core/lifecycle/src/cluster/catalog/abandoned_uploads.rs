@@ -1,13 +1,17 @@
 //! Template uploads that can no longer be registered, so that their objects may be deleted.
 
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, Refusal, SnapshotOrigin, Template, TemplateName};
+use crate::{ClusterState, Refusal, Template, TemplateName};
 
 impl ClusterState {
+    /// Returns whether an upload was given up before its registration, or its build was removed.
+    pub fn is_upload_abandoned(&self, name: &TemplateName, upload_id: u64) -> bool {
+        self.catalog.abandoned_uploads.contains(&(name.clone(), upload_id))
+    }
+
     pub(crate) fn check_not_abandoned(&self, template: &Template) -> Result<(), Refusal> {
-        if let SnapshotOrigin::Template { name, upload_id, .. } = &template.snapshot.origin
-            && self.catalog.abandoned_uploads.contains(&(name.clone(), *upload_id))
-        {
+        let (name, upload_id) = template.get_upload();
+        if self.is_upload_abandoned(name, upload_id) {
             return Err(Refusal::UploadAbandoned(name.clone()));
         }
         Ok(())
@@ -20,7 +24,12 @@ impl Transaction<'_> {
         name: TemplateName,
         upload_id: u64,
     ) -> Result<(), Refusal> {
-        if self.state.templates.contains_key(&name) {
+        let is_registered = if self.state.has_version5_rules() {
+            self.state.find_build(&name, upload_id).is_some()
+        } else {
+            self.state.templates.contains_key(&name)
+        };
+        if is_registered {
             return Err(Refusal::TemplateExists(name));
         }
         self.state.catalog.abandoned_uploads.insert((name, upload_id));

@@ -1,21 +1,23 @@
 //! The commands on templates, named snapshots and forks.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    CallId, ClusterState, EventCause, ForkRequest, LogIndex, Refusal, SavePoint, SessionId,
-    SnapshotName, Template, TemplateName,
+    CallId, ClusterState, EventCause, ForkRequest, Generation, LogIndex, Refusal, SavePoint,
+    SessionId, SnapshotName, Template, TemplateName, TemplateTag,
 };
 
 /// A command on templates, named snapshots or forks.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub enum CatalogCommand {
-    /// Registers an uploaded base image.
+    /// Registers the first build of a template. Coordinators propose [`Self::AddBuild`] instead.
     #[tag(1)]
     AddTemplate(Template),
-    /// Refuses every later registration of the upload with this id, unless its name is registered.
+    /// Refuses every later registration of the upload with this id, unless it is registered.
     #[tag(2)]
     AbandonUpload(TemplateName, u64),
     /// Makes the VMs of a template store its pages with their next snapshot.
@@ -24,9 +26,22 @@ pub enum CatalogCommand {
     /// Records that a coordinator found the template intact after the report at the given index.
     #[tag(4)]
     ClearTemplateDamage(TemplateName, LogIndex),
-    /// Names the saved snapshot that covers a checkpoint request. The id is that of the client's call.
+    /// Names the saved snapshot that covers a checkpoint request.
     #[tag(5)]
-    CreateSnapshot(SavePoint, SnapshotName, CallId),
+    CreateSnapshot {
+        /// The session and the request.
+        #[tag(1, required)]
+        point: SavePoint,
+        /// The name.
+        #[tag(2, required)]
+        name: SnapshotName,
+        /// Identifies the client's call.
+        #[tag(3, required)]
+        request_id: CallId,
+        /// Whether it deletes the snapshot that has the name.
+        #[tag(4)]
+        replace: bool,
+    },
     /// Deletes the named snapshot that was created at this index. Its children stay.
     #[tag(6)]
     DeleteSnapshot(SnapshotName, LogIndex),
@@ -46,6 +61,25 @@ pub enum CatalogCommand {
         #[tag(3)]
         entries: Vec<LogIndex>,
     },
+    /// Registers an uploaded base image, and moves these tags of its template to it.
+    #[tag(9)]
+    AddBuild(Template, BTreeSet<TemplateTag>),
+    /// Moves each tag of a template to the build with an upload id, or removes it, at this tag generation.
+    #[tag(10)]
+    UpdateTags(TemplateName, Generation, BTreeMap<TemplateTag, Option<u64>>),
+    /// Removes a build that nothing used in the examined state, and abandons its upload.
+    #[tag(11)]
+    RemoveBuild {
+        /// The build's own name.
+        #[tag(1, required)]
+        name: TemplateName,
+        /// The tag generation of the examined state.
+        #[tag(2)]
+        generation: Generation,
+        /// Its counter floor.
+        #[tag(3)]
+        counter_floor: u64,
+    },
 }
 
 impl CatalogCommand {
@@ -57,14 +91,21 @@ impl CatalogCommand {
             Self::ClearTemplateDamage(name, report_index) => {
                 transaction.clear_template_damage(&name, report_index)
             }
-            Self::CreateSnapshot(point, name, request_id) => {
-                transaction.create_snapshot(&point, name, request_id)
+            Self::CreateSnapshot { point, name, request_id, replace } => {
+                transaction.create_snapshot(&point, name, request_id, replace)
             }
             Self::DeleteSnapshot(name, id) => {
                 transaction.delete_snapshot(&name, id);
                 Ok(())
             }
             Self::Fork(request) => transaction.fork_session(request),
+            Self::AddBuild(build, tags) => transaction.add_build(build, tags),
+            Self::UpdateTags(name, generation, changes) => {
+                transaction.update_tags(name, generation, changes)
+            }
+            Self::RemoveBuild { name, generation, counter_floor } => {
+                transaction.remove_build(&name, generation, counter_floor)
+            }
             Self::EndLoans { lender, counter_floor, entries } => {
                 transaction.end_loans(&lender, counter_floor, &entries)
             }

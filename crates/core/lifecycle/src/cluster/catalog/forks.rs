@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 
+use crate::cluster::session::transitions::validate_idle_timeout;
 use crate::cluster::transaction::Transaction;
 use crate::{
     ClusterState, DeadReason, LogIndex, Refusal, SavePoint, Session, SessionId, SessionState,
@@ -29,6 +31,9 @@ pub struct ForkRequest {
     /// The index of the latest removal of records before the lookups that found no tombstone of `ids`.
     #[tag(4)]
     pub lookup_index: Option<LogIndex>,
+    /// Their idle timeout, if not the parent's.
+    #[tag(5)]
+    pub idle_timeout: Option<Duration>,
 }
 
 impl ForkRequest {
@@ -78,7 +83,8 @@ impl ClusterState {
 
 impl Transaction<'_> {
     pub(super) fn fork_session(&mut self, request: ForkRequest) -> Result<(), Refusal> {
-        let ForkRequest { point, ids, metadata, lookup_index } = request;
+        let ForkRequest { point, ids, metadata, lookup_index, idle_timeout } = request;
+        validate_idle_timeout(idle_timeout)?;
         ids.iter().try_for_each(|id| self.state.check_lookup(id, lookup_index))?;
         if self.state.is_repeated_fork(&point.session, &ids)? {
             self.accepted.is_new = false;
@@ -101,7 +107,7 @@ impl Transaction<'_> {
             child.inherit(&inheritance, self.index());
             (child.was_activated, child.start_failure) = (true, None);
             child.spec = self.state.shared_specs.share_spec(child.spec, &self.state.templates);
-            child.idle_timeout = parent.idle_timeout;
+            child.idle_timeout = idle_timeout.or(parent.idle_timeout);
             child.extension_mut().max_unsaved_age = parent.max_unsaved_age();
             child.set_initial_policy(parent.network().get_policy().clone());
             self.store_session(child);

@@ -7,6 +7,7 @@ mod fields;
 pub(crate) mod forks;
 pub(crate) mod loans;
 pub(crate) mod snapshots;
+pub(crate) mod tags;
 pub(crate) mod template_damage;
 
 use std::sync::Arc;
@@ -16,12 +17,12 @@ use sandplane_encoding::Numbered;
 pub(crate) use self::fields::{ClusterFields, SessionFields};
 use super::session::transitions::validate_size;
 use super::transaction::Transaction;
-use crate::{Refusal, SnapshotRef, TemplateName, VmSize};
+use crate::{Refusal, SnapshotOrigin, SnapshotRef, TemplateName, VmSize};
 
-/// An immutable base image.
+/// An immutable base image: one build of a template.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Template {
-    /// The template's name.
+    /// Unique among the registered builds. It is the template's name, unless that was taken.
     #[tag(1, required)]
     pub name: TemplateName,
     /// The size of the VMs that start from it.
@@ -30,6 +31,16 @@ pub struct Template {
     /// Its contents.
     #[tag(3, required)]
     pub snapshot: SnapshotRef,
+}
+
+impl Template {
+    /// Returns the name of the template of which it is a build, and the id of its upload.
+    pub fn get_upload(&self) -> (&TemplateName, u64) {
+        match &self.snapshot.origin {
+            SnapshotOrigin::Template { name, upload_id, .. } => (name, *upload_id),
+            SnapshotOrigin::Session { .. } => (&self.name, 0),
+        }
+    }
 }
 
 impl Transaction<'_> {

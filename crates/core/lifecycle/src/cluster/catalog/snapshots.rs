@@ -77,14 +77,15 @@ impl ClusterState {
         &self,
         name: &SnapshotName,
         request_id: CallId,
+        replace: bool,
     ) -> Result<bool, Refusal> {
         match self.require_snapshot(name) {
             Ok(existing) if existing.request_id == request_id => Ok(true),
             _ if self.catalog.deleted_snapshot_requests.contains(&request_id) => {
                 Err(Refusal::SnapshotDeleted(name.clone()))
             }
-            Ok(_) => Err(Refusal::SnapshotExists(name.clone())),
-            Err(_) => Ok(false),
+            Ok(_) if !replace => Err(Refusal::SnapshotExists(name.clone())),
+            _ => Ok(false),
         }
     }
 
@@ -109,8 +110,8 @@ impl ClusterState {
 /// Returns the spec of a session that `request` creates from a snapshot of a session with `base`.
 pub(crate) fn derive_spec(base: &SessionSpec, request: NewSession) -> Result<SessionSpec, Refusal> {
     let VmSize { memory_bytes, disk_bytes } = base.size;
-    if request.template.is_some() {
-        return Err(Refusal::OutOfRange("template and snapshot exclude each other".to_owned()));
+    if request.template.is_some() || request.tag.is_some() {
+        return Err(Refusal::OutOfRange("snapshot excludes template and tag".to_owned()));
     }
     if request.memory_bytes.is_some_and(|bytes| bytes != memory_bytes)
         || request.disk_bytes.is_some_and(|bytes| bytes != disk_bytes)
@@ -128,12 +129,16 @@ impl Transaction<'_> {
         point: &SavePoint,
         name: SnapshotName,
         request_id: CallId,
+        replace: bool,
     ) -> Result<(), Refusal> {
-        if self.state.is_repeated_snapshot(&name, request_id)? {
+        if self.state.is_repeated_snapshot(&name, request_id, replace)? {
             self.accepted.is_new = false;
             return Ok(());
         }
         let mut inheritance = self.add_entry(point, Some(name.clone()))?;
+        if let Some(&replaced_id) = self.state.catalog.snapshot_names.get(&name) {
+            self.delete_snapshot(&name, replaced_id);
+        }
         // The labels are erased with their session.
         Arc::make_mut(&mut inheritance.spec).metadata = BTreeMap::new();
         let (id, catalog) = (inheritance.source.entry, &mut self.state.catalog);

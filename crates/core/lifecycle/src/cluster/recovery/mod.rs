@@ -366,6 +366,11 @@ impl Transaction<'_> {
         size: VmSize,
     ) -> Option<Arc<Template>> {
         let SnapshotOrigin::Template { name, .. } = snapshot.origin.clone() else { return None };
+        let mut builds = self.state.templates.values();
+        if let Some(build) = builds.find(|build| (build.size, &build.snapshot) == (size, &snapshot))
+        {
+            return Some(build.clone());
+        }
         let template = Arc::new(Template { name: name.clone(), size, snapshot });
         let registered = self.state.templates.entry(name).or_insert_with(|| template.clone());
         Some(if *registered == template { registered.clone() } else { template })

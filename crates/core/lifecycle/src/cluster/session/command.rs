@@ -10,7 +10,7 @@ use crate::cluster::transaction::Transaction;
 use crate::{
     Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, NetworkPolicy,
     RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, SnapshotName,
-    TemplateName,
+    TemplateName, TemplateTag,
 };
 
 /// A command on sessions and their records.
@@ -219,6 +219,9 @@ pub struct NewSession {
     /// The named snapshot from which it starts, instead of `template`.
     #[tag(30)]
     pub snapshot: Option<SnapshotName>,
+    /// The tag of `template`, if not the default.
+    #[tag(31)]
+    pub tag: Option<TemplateTag>,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

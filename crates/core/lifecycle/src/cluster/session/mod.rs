@@ -67,7 +67,7 @@ impl SessionSpec {
     }
 
     /// Returns the platform that its template names.
-    pub(crate) fn get_platform(&self) -> Option<&VmPlatform> {
+    pub fn get_platform(&self) -> Option<&VmPlatform> {
         match &self.template.as_ref()?.snapshot.origin {
             SnapshotOrigin::Template { platform, .. } => platform.as_ref(),
             SnapshotOrigin::Session { .. } => None,

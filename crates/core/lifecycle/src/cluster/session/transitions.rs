@@ -29,7 +29,7 @@ impl Transaction<'_> {
         let max_unsaved_age = request.max_unsaved_age;
         let policy = request.network.clone();
         let candidates = std::mem::take(&mut request.candidates);
-        let snapshot = request.snapshot.clone();
+        let (snapshot, tag) = (request.snapshot.clone(), request.tag.clone());
         let spec = self.state.resolve_spec(request)?;
         if let Some(existing) = record.filter(Session::exists) {
             if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
@@ -42,6 +42,7 @@ impl Transaction<'_> {
         if let Some(name) = &snapshot {
             session.inherit(&self.state.require_snapshot(name)?.inheritance, self.index());
         }
+        session.set_template_tag(tag.unwrap_or_default());
         session.set_max_unsaved_age(max_unsaved_age)?;
         session.set_initial_policy(policy);
         self.start_vm(&mut session, None, &candidates, None)?;
@@ -159,9 +160,7 @@ impl ClusterState {
         if let Some(base) = self.find_snapshot_spec(&request)? {
             return derive_spec(&base, request);
         }
-        let find_template =
-            |name| self.templates.get(&name).cloned().ok_or(Refusal::UnknownTemplate(name));
-        let template = request.template.map(find_template).transpose()?;
+        let template = self.resolve_template(&request)?;
         let default_size = template.as_ref().map_or(VmSize::DEFAULT, |template| template.size);
         let size = VmSize {
             memory_bytes: request.memory_bytes.unwrap_or(default_size.memory_bytes),
@@ -171,7 +170,9 @@ impl ClusterState {
         if let Some(template) = template.as_ref().filter(|template| template.size != size) {
             return Err(Refusal::InvalidSize(format!(
                 "template {} requires memory_bytes {} and disk_bytes {}",
-                template.name, template.size.memory_bytes, template.size.disk_bytes
+                template.get_upload().0,
+                template.size.memory_bytes,
+                template.size.disk_bytes
             )));
         }
         Ok(SessionSpec { size, template, metadata: request.metadata })

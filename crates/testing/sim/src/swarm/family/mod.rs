@@ -1,4 +1,5 @@
-//! A load on one family of sessions: forks of forks, named snapshots, writes and deletes in any order.
+//! A load on one family of sessions: forks of forks, named snapshots, builds of its template, writes
+//! and deletes in any order.
 //!
 //! It runs beside the ordinary load. The monitor checks the stored objects meanwhile (R35).
 
@@ -16,9 +17,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientConfig, ClientError};
 use sandplane_lifecycle::{SessionId, SnapshotName, TemplateName, VmSize};
-use sandplane_protocol::api::{CreateSession, ForkSession, ResumeSession, Session};
-use sandplane_protocol::guest::Device;
+use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession, Session};
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_testpoint::record_coverage;
+use sandplane_workload::{Entropy, Extent, Fill};
 
 use self::model::{Contents, FamilyModel, MAX_WRITE_COUNT, WriteId};
 use super::Plan;
@@ -31,6 +33,7 @@ pub(super) const MAX_VM_COUNT: usize = 3 * MAX_LIVE_SESSIONS;
 const NAME_PREFIX: &str = "family-";
 const MAX_SNAPSHOTS: usize = 3;
 const CLIENT_COUNT: u64 = 2;
+const BUILD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_THINK_TIME: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
@@ -44,9 +47,12 @@ enum Action {
     StartFromSnapshot,
     DeleteSnapshot,
     Delete,
+    CreateRoot,
+    BuildTemplate,
+    DeleteTemplate,
 }
 
-const ACTION_WEIGHTS: [(Action, u32); 9] = [
+const ACTION_WEIGHTS: [(Action, u32); 12] = [
     (Action::Write, 12),
     (Action::Read, 5),
     (Action::Evict, 3),
@@ -56,6 +62,9 @@ const ACTION_WEIGHTS: [(Action, u32); 9] = [
     (Action::StartFromSnapshot, 2),
     (Action::DeleteSnapshot, 1),
     (Action::Delete, 5),
+    (Action::CreateRoot, 1),
+    (Action::BuildTemplate, 1),
+    (Action::DeleteTemplate, 1),
 ];
 
 pub(super) struct Family<'a> {
@@ -63,7 +72,8 @@ pub(super) struct Family<'a> {
     client: Client,
     seed: u64,
     size: VmSize,
-    template: Option<TemplateName>,
+    /// Clients build and delete it at any time.
+    template: TemplateName,
     /// `false`: the seed has no family.
     is_enabled: bool,
     model: Mutex<FamilyModel>,
@@ -88,7 +98,7 @@ impl<'a> Family<'a> {
             client: Client::new(runtime, config).expect("the URLs are valid"),
             seed: plan.seed,
             size: plan.load.size,
-            template: plan.load.template.as_ref().map(|(name, _)| name.clone()),
+            template: "family".parse().expect("the name is valid"),
             is_enabled: plan.has_family,
             model: Mutex::default(),
         }
@@ -110,6 +120,9 @@ impl<'a> Family<'a> {
     async fn run_client(&self, index: u64) -> Infallible {
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
         rng.set_stream(self.model.lock().name_count * CLIENT_COUNT + index + 1);
+        if rng.random() {
+            self.build_template(rng.random()).await;
+        }
         loop {
             self.cluster.world().sleep(MAX_THINK_TIME.mul_f64(rng.random())).await;
             let id = self.model.lock().live_ids.choose(rng).cloned();
@@ -165,6 +178,14 @@ impl<'a> Family<'a> {
                 self.model.lock().live_ids.retain(|live_id| live_id != id);
                 self.repeat_call(|| client.delete_session(id, None)).await
             }
+            (Action::CreateRoot, _) if free_count > 0 => self.create_root().await,
+            (Action::BuildTemplate, _) => {
+                self.build_template(rng.random()).await;
+                Ok(())
+            }
+            (Action::DeleteTemplate, _) => {
+                client.delete_template(&self.template, None).await.map(drop)
+            }
             _ => self.write_cell(id).await,
         }
     }
@@ -194,9 +215,19 @@ impl<'a> Family<'a> {
         self.model.lock().sessions[id].clone()
     }
 
+    /// Registers a new build, whose first page depends on `key`, unless a fault prevents that.
+    async fn build_template(&self, key: u64) {
+        let range = ByteRange { device: Device::Disk, offset: 0, length: VmSize::ALIGNMENT_BYTES };
+        let extents = [Extent { range, fill: Fill { key, entropy: Entropy::MAX } }];
+        let build = self.cluster.add_template(&self.template, self.size, &extents);
+        self.cluster.client_runtime().timeout(BUILD_TIMEOUT, build).await.ok();
+    }
+
     async fn create_root(&self) -> Result<(), ClientError> {
+        let has_template =
+            self.cluster.read_committed_state(|state| !state.get_tags(&self.template).is_empty());
         let request = CreateSession {
-            template: self.template.clone(),
+            template: has_template.then(|| self.template.clone()),
             memory_bytes: Some(self.size.memory_bytes),
             disk_bytes: Some(self.size.disk_bytes),
             ..CreateSession::new(self.generate_name())
@@ -304,8 +335,9 @@ impl<'a> Family<'a> {
     }
 
     async fn create_snapshot(&self, id: &SessionId) -> Result<(), ClientError> {
-        let name = self.generate_name();
-        let contents = self.model_entry(id, self.client.create_snapshot(id, &name, None)).await?;
+        let name: SnapshotName = self.generate_name();
+        let creation = self.client.create_snapshot(id, CreateSnapshot::new(name.clone()));
+        let contents = self.model_entry(id, creation).await?;
         self.model.lock().snapshots.insert(name, contents);
         Ok(())
     }
