@@ -52,3 +52,25 @@ interval grows to 10 minutes.
 
 The record of a snapshot names only its own working-set packs, so inherited ones are requested after the manifest: one more round trip
 for a fork that has saved without changing its working set. Copying them instead would store the working set once for each fork.
+
+## Templates
+
+Damage reports, the placement index and shared specs are all keyed by a template's name, and object keys contain it.
+
+| Option | Result |
+|---|---|
+| Key everything by name and upload id | Touches each of those, and the stored records of three releases. |
+| The builder invents a unique name, and the user's name is an alias | Sessions would show the invented name, and two first builds race for the plain one. |
+| The state machine gives a rebuild a suffixed key, and tags select keys | Chosen. A template without a tag record has the default tag on itself, so no stored state changes. |
+
+No count of a build's sessions is kept, because idle records are not decoded at start. The leader scans the sessions once a minute, and only
+while a build has no tag. The sweep once deleted every other upload of a registered name at once; that is now a rebuild in progress, so it
+waits until the upload is idle.
+
+Tags point only to builds. E2B's named snapshots replace a named snapshot instead, because a client token must not move `base`.
+
+## What the simulator found
+
+`swarm` gives a quarter of its seeds a family with its own model. The first 271 such seeds passed, and three planted bugs were each caught in
+3 of the first 4. In the recovery sweep, 8 of 42 seeds reported a lost write: the sweep's own client wrote to the cell of the family's
+second write. That was the test's fault, and the client now leaves the family alone.

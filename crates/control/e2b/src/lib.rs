@@ -4,9 +4,11 @@
 //! its host name goes to that guest, and any other is a lifecycle call. `docs/e2b.md` lists the
 //! differences from E2B.
 
+mod catalog;
 mod confirmation;
 mod credentials;
 mod error;
+mod forks;
 mod forwarding;
 mod guest;
 mod idempotency;
@@ -24,16 +26,13 @@ mod sandbox;
 mod session_cache;
 mod signature;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use http::{Method, Uri};
-use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
-use sandplane_lifecycle::TemplateName;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
@@ -50,8 +49,6 @@ struct Adapter {
     client: Client,
     credentials: Credentials,
     domain: String,
-    /// A cache. A template never changes.
-    cpu_counts: Mutex<BTreeMap<TemplateName, u32>>,
     sessions: Arc<SessionCache>,
     confirmations: PendingConfirmations,
     search_limit: SearchLimit,
@@ -77,7 +74,6 @@ pub fn create_router(
         client: Client::new(runtime.clone(), config)?,
         runtime: runtime.clone(),
         domain,
-        cpu_counts: Mutex::default(),
         sessions: state.sessions,
         confirmations: state.confirmations,
         search_limit: SearchLimit::default(),
@@ -87,7 +83,13 @@ pub fn create_router(
         .route("/v2/sandboxes", post(lifecycle::create_sandbox))
         .route("/sandboxes/{id}", delete(lifecycle::kill_sandbox))
         .route("/sandboxes/{id}/pause", post(lifecycle::pause_sandbox))
+        .route("/sandboxes/{id}/fork", post(forks::fork_sandbox))
+        .route("/sandboxes/{id}/snapshots", post(catalog::create_snapshot))
+        .route("/templates/{name}", delete(catalog::delete_snapshot))
         .route_layer(from_fn(javascript::prevent_retry))
+        .route("/snapshots", get(catalog::list_snapshots))
+        .route("/templates/aliases/{name}", get(catalog::get_alias))
+        .route("/templates/{name}/tags", get(catalog::list_tags))
         .route("/v2/sandboxes", get(listing::list_sandboxes))
         .route("/sandboxes/{id}", get(lifecycle::get_sandbox))
         .route("/sandboxes/{id}/connect", post(lifecycle::connect_sandbox))

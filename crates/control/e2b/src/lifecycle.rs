@@ -21,7 +21,8 @@ use crate::idempotency::CreateIdentity;
 use crate::options::{ConnectOptions, CreateOptions, PauseOptions, Timeout, TimeoutOptions};
 use crate::sandbox::{
     MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY,
-    SandboxState, get_state, is_revivable, reject_rollback, require_complete, require_live,
+    SandboxState, get_cpu_count, get_state, is_revivable, reject_rollback, require_complete,
+    require_live,
 };
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
@@ -40,7 +41,9 @@ pub(crate) async fn create_sandbox(
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
     let options: CreateOptions = read_options(body).await?;
-    options.validate(adapter.find_cpu_count(Some(&options.template)).await?)?;
+    let cpu_count =
+        if options.has_cpu_count() { adapter.find_cpu_count(&options.template).await? } else { 0 };
+    options.validate(cpu_count)?;
     let environment = InitRequest { env_vars: options.env_vars.clone() };
     environment
         .validate_variables()
@@ -73,8 +76,7 @@ pub(crate) async fn connect_sandbox(
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
     let (id, options): (_, ConnectOptions) = (parse_id(&id)?, read_options(body).await?);
     let session = require_complete(adapter.find_session(&id).await?)?;
-    options
-        .validate(adapter.find_cpu_count(session.template.as_ref()).await?, session.memory_bytes)?;
+    options.validate(get_cpu_count(session.platform.as_ref()), session.memory_bytes)?;
     let is_running = |session: &Session| get_state(session) == Some(SandboxState::Running);
     let was_running = is_running(&session);
     // A dead session refuses the update of its timeout.
@@ -96,7 +98,7 @@ pub(crate) async fn connect_sandbox(
     }
     adapter.require_reachable_host(&session).await?;
     let status = if was_running { StatusCode::OK } else { StatusCode::CREATED };
-    Ok((status, Json(adapter.describe_connection(&session).await?)))
+    Ok((status, Json(adapter.describe_connection(&session))))
 }
 
 pub(crate) async fn get_sandbox(
@@ -109,7 +111,7 @@ pub(crate) async fn get_sandbox(
         return Err(reject_rollback(&session));
     }
     adapter.require_reachable_host(&session).await?;
-    adapter.describe_sandbox(&session).await.map(Json)
+    Ok(Json(adapter.describe_sandbox(&session)))
 }
 
 pub(crate) async fn set_timeout(
@@ -199,7 +201,7 @@ impl Adapter {
             self.update_timeout(id, |it| it.idle_timeout_seconds.is_none().then_some(seconds))
                 .await?;
         }
-        self.describe_connection(&session).await
+        Ok(self.describe_connection(&session))
     }
 
     /// Creates session `id`, or returns the one that a request with the same options created.
@@ -220,14 +222,13 @@ impl Adapter {
             metadata.insert(MANUAL_RESUME_KEY.into(), true.to_string());
         }
         let request = CreateSession {
-            template: Some(options.template.clone()),
             memory_bytes: options.memory_mebibytes.map(|mebibytes| u64::from(mebibytes) << 20),
             metadata: Some(metadata),
             max_unsaved_age_seconds: options.parse_max_unsaved_age()?,
             network: Some(options.parse_network_policy()?),
             ..CreateSession::new(id.clone())
         };
-        match self.client.create_session(&request).await {
+        match self.create_from_source(&options.template, request).await {
             Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {}
             result => return Ok(result?),
         }

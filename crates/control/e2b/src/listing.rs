@@ -97,10 +97,8 @@ pub(crate) async fn list_sandboxes(
         .await?;
     let last_key = page.keys().nth(limit - 1).filter(|_| page.len() > limit);
     let next_token = last_key.map(|(time, id)| [("x-next-token", format!("{time}_{id}"))]);
-    let mut sandboxes = Vec::new();
-    for session in page.values().take(limit) {
-        sandboxes.push(adapter.describe_sandbox(session).await?);
-    }
+    let sandboxes: Vec<_> =
+        page.values().take(limit).map(|session| adapter.describe_sandbox(session)).collect();
     Ok((next_token, Json(sandboxes)).into_response())
 }
 

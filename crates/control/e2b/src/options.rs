@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::{NetworkPolicy, TemplateName, Timeouts};
+use sandplane_lifecycle::{NetworkPolicy, TaggedName, Timeouts};
 use sandplane_protocol::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -50,7 +50,7 @@ pub(crate) struct TimeoutOptions {
 #[serde(rename_all = "camelCase")]
 pub(crate) struct CreateOptions {
     #[serde(rename = "templateID")]
-    pub(crate) template: TemplateName,
+    pub(crate) template: TaggedName,
     pub(crate) timeout: Option<Timeout>,
     #[serde(default)]
     pub(crate) metadata: BTreeMap<String, String>,
@@ -76,7 +76,11 @@ impl CreateOptions {
         })
     }
 
-    /// `cpu_count` is the template's.
+    pub(crate) fn has_cpu_count(&self) -> bool {
+        self.other.contains_key("cpuCount")
+    }
+
+    /// `cpu_count` is the template's, if [`Self::has_cpu_count`].
     pub(crate) fn validate(&self, cpu_count: u32) -> Result<(), E2bError> {
         if let Some(key) = self.metadata.keys().find(|key| key.starts_with(RESERVED_PREFIX)) {
             let message =
@@ -137,6 +141,22 @@ impl ConnectOptions {
             "memory" => require_value(value, true, "a resume always restores the memory"),
             "cpuCount" => require_size(value, cpu_count.into()),
             "memoryMB" => require_size(value, memory_bytes >> 20),
+            _ => Err(String::new()),
+        })
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct SnapshotOptions {
+    pub(crate) name: Option<TaggedName>,
+    #[serde(flatten)]
+    other: BTreeMap<String, Value>,
+}
+
+impl SnapshotOptions {
+    pub(crate) fn validate(&self) -> Result<(), E2bError> {
+        check_options(&self.other, |name, value| match name {
+            "memory" => require_value(value, true, MEMORY_REASON),
             _ => Err(String::new()),
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use sandplane_client::ClientError;
 use sandplane_guest_agent::PROTOCOL_VERSION;
-use sandplane_lifecycle::{DeadReason, Generation, SessionId, SessionState, TemplateName};
+use sandplane_lifecycle::{DeadReason, Generation, SessionId, SessionState, VmPlatform};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Session;
 use serde::Serialize;
@@ -48,6 +48,10 @@ pub(crate) fn get_state(session: &Session) -> Option<SandboxState> {
         SessionState::Idle | SessionState::Unreachable => Some(SandboxState::Paused),
         SessionState::Dead => None,
     }
+}
+
+pub(crate) fn get_cpu_count(platform: Option<&VmPlatform>) -> u32 {
+    platform.and_then(VmPlatform::get_cpu_count).unwrap_or(DEFAULT_CPU_COUNT)
 }
 
 /// Returns the creation time, or 1970 for a session that the adapter did not create.
@@ -162,26 +166,9 @@ impl Adapter {
         }
     }
 
-    pub(crate) async fn find_cpu_count(
-        &self,
-        template: Option<&TemplateName>,
-    ) -> Result<u32, E2bError> {
-        let Some(name) = template else { return Ok(DEFAULT_CPU_COUNT) };
-        if !self.cpu_counts.lock().contains_key(name) {
-            let counts = self.client.list_templates().await?.into_iter().map(|template| {
-                let count = template.platform.and_then(|platform| platform.get_cpu_count());
-                (template.name, count.unwrap_or(DEFAULT_CPU_COUNT))
-            });
-            self.cpu_counts.lock().extend(counts);
-        }
-        self.cpu_counts.lock().get(name).copied().ok_or_else(|| {
-            ErrorCode::NotFound.with_message(format_args!("template {name} does not exist")).into()
-        })
-    }
-
     /// Returns the fields of both get and list.
-    pub(crate) async fn describe_sandbox(&self, session: &Session) -> Result<Value, E2bError> {
-        let cpu_count = self.find_cpu_count(session.template.as_ref()).await?;
+    pub(crate) fn describe_sandbox(&self, session: &Session) -> Value {
+        let cpu_count = get_cpu_count(session.platform.as_ref());
         let state = get_state(session);
         let end_time = match &session.saved_snapshot {
             Some(snapshot) if state == Some(SandboxState::Paused) => snapshot.saved_at,
@@ -190,9 +177,10 @@ impl Adapter {
                     + Duration::from_secs(session.idle_timeout_seconds.unwrap_or_default())
             }
         };
-        Ok(json!({
+        let template = session.template.as_ref().map_or("", |name| name.as_str());
+        json!({
             "sandboxID": session.id,
-            "templateID": session.template.as_ref().map_or("", |name| name.as_str()),
+            "templateID": session.snapshot.as_ref().map_or(template, |name| name.as_str()),
             "clientID": session.host.as_ref().map_or("", |host| host.as_str()),
             "envdVersion": PROTOCOL_VERSION,
             "domain": self.domain,
@@ -212,15 +200,15 @@ impl Adapter {
                 "allowPublicTraffic": session.metadata.contains_key(PUBLIC_PORTS_KEY),
             },
             "lifecycle": { "onTimeout": "pause", "autoResume": has_auto_resume(session) },
-        }))
+        })
     }
 
     /// Returns the response of create and connect, which adds the sandbox's tokens.
-    pub(crate) async fn describe_connection(&self, session: &Session) -> Result<Value, E2bError> {
-        let mut sandbox = self.describe_sandbox(session).await?;
+    pub(crate) fn describe_connection(&self, session: &Session) -> Value {
+        let mut sandbox = self.describe_sandbox(session);
         sandbox["envdAccessToken"] = json!(self.credentials.issue_token(&session.id, Scope::Agent));
         sandbox["trafficAccessToken"] =
             json!(self.credentials.issue_token(&session.id, Scope::Traffic));
-        Ok(sandbox)
+        sandbox
     }
 }

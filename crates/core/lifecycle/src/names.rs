@@ -186,7 +186,7 @@ impl Default for TemplateTag {
 }
 
 /// `NAME` or `NAME:TAG`.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct TaggedName {
     /// The template.
@@ -221,8 +221,18 @@ impl From<TemplateName> for TaggedName {
 }
 
 impl fmt::Display for TaggedName {
+    /// Omits the default tag.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.tag == TemplateTag::default() {
+            return write!(formatter, "{}", self.name);
+        }
         write!(formatter, "{}:{}", self.name, self.tag)
+    }
+}
+
+impl fmt::Debug for TaggedName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
     }
 }
 

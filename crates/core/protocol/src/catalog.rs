@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
     CallId, Epoch, Generation, LogIndex, SessionId, SnapshotName, TemplateName, TemplateTag,
+    VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -25,6 +26,10 @@ pub struct Snapshot {
     /// That session's base image.
     #[schema(value_type = Option<String>)]
     pub template: Option<TemplateName>,
+    /// The platform of its VMs. Absent for stand-in VMs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub platform: Option<VmPlatform>,
     /// Size of the guest's memory.
     pub memory_bytes: u64,
     /// Size of the guest's disk.

@@ -132,10 +132,9 @@ async fn sessions_start_from_a_template_and_store_only_their_changes() {
     let build = "template build base --memory-image memory.img --disk-image disk.img --memory 8MiB";
     cluster.run_cli(&format!("{build} --disk 4MiB")).expect_failure(1, &["disk.img", "4194305"]);
     let template = cluster.run_cli(&format!("{build} --disk 16MiB --json")).expect_json();
-    cluster.run_cli(&format!("{build} --disk 16MiB")).expect_failure(1, &["already exists"]);
     assert_eq!(
         cluster.run_cli("template list --json").expect_json(),
-        json!({"templates": [template]})
+        json!({"templates": [template], "generation": 1})
     );
 
     let create_sandbox = async |id: &str| {

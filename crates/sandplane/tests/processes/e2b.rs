@@ -331,7 +331,7 @@ async fn invalid_credentials_and_unsupported_calls_change_nothing() {
     ] {
         adapter.send_request(request_line, &headers, json!({})).await.expect_status(401);
     }
-    adapter.call_sandbox("POST", &sandbox, "/fork").await.expect_error(501, "/fork");
+    adapter.call_sandbox("POST", &sandbox, "/refreshes").await.expect_error(501, "/refreshes");
     let reboot = json!({ "memory": false });
     adapter
         .call_api(&format!("POST /v2/sandboxes/{id}/connect"), reboot)
@@ -464,7 +464,9 @@ async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
         .route("/v1/sessions/{id}/resume", post((StatusCode::CONFLICT, Json(refusal))));
 
     let lost = json!({ "state": "idle", "binding": null, "rollback_required": true, "exit_reason": "kernel panic" });
-    adapter.mock_cluster(&sandbox, json!({}), |_| routes.clone()).await;
+    adapter
+        .mock_cluster(&sandbox, json!({ "platform": "qemu_tcg_2cpu" }), |_| routes.clone())
+        .await;
     assert_eq!(adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200)["cpuCount"], 2);
     adapter.mock_cluster(&sandbox, lost, |_| routes.clone()).await;
     adapter.call_sandbox("GET", &sandbox, "").await.expect_error(412, "kernel panic");
@@ -479,6 +481,92 @@ async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
     adapter.mock_cluster(&sandbox, dead, |_| routes).await;
     adapter.call_sandbox("GET", &sandbox, "").await.expect_error(410, "kernel panic");
     adapter.call_agent("GET /files", &sandbox).await.expect_error(410, "kernel panic");
+}
+
+#[tokio::test]
+async fn fork_has_its_own_tokens_and_timeout_and_one_that_cannot_start_is_deleted() {
+    let adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({ "timeout": 77, "metadata": { "a": "b" } })).await;
+    let request_line = format!("POST /sandboxes/{}/fork", get_id(&sandbox));
+    adapter
+        .call_api(&request_line, json!({ "count": 1001 }))
+        .await
+        .expect_error(400, "count is 1001");
+    let forks = adapter
+        .call_api(&request_line, json!({ "count": 2, "timeout": 55 }))
+        .await
+        .expect_status(201);
+    let mut fork = forks[1]["sandbox"].clone();
+    assert_eq!(
+        adapter.call_sandbox("GET", &fork, "").await.expect_status(200)["metadata"],
+        json!({ "a": "b" })
+    );
+    let client = &adapter.cluster.client;
+    assert_eq!(client.get_session(&get_id(&fork)).await.unwrap().idle_timeout_seconds, Some(55));
+    // A stand-in VM answers, but has no guest agent.
+    adapter.call_agent("GET /status", &fork).await.expect_error(502, "write_sequence");
+    fork["envdAccessToken"] = sandbox["envdAccessToken"].clone();
+    adapter.call_agent("GET /status", &fork).await.expect_status(401);
+
+    for host in client.list_hosts().await.unwrap() {
+        client.drain_host(&host.id, host.generation).await.unwrap();
+    }
+    let forks = adapter.call_api(&request_line, json!({})).await.expect_status(201);
+    assert_eq!(forks[0]["error"]["error_code"], "no_capacity");
+    let sandboxes = adapter.call_api("GET /v2/sandboxes", json!({})).await.expect_status(200);
+    assert_eq!(sandboxes.as_array().unwrap().len(), 3);
+    adapter.call_sandbox("DELETE", &sandbox, "").await.expect_status(204);
+    adapter.call_api(&request_line, json!({})).await.expect_error(404, "was not found");
+}
+
+#[tokio::test]
+async fn snapshot_is_a_template_whose_name_moves_to_the_latest() {
+    let adapter = Adapter::start().await;
+    let call = async |request_line: &str| adapter.call_api(request_line, json!({})).await;
+    let create_snapshot = async |sandbox: &Value, options| {
+        adapter.call_api(&format!("POST /sandboxes/{}/snapshots", get_id(sandbox)), options).await
+    };
+    let (first, second) =
+        (adapter.create_sandbox(json!({})).await, adapter.create_sandbox(json!({})).await);
+    create_snapshot(&first, json!({ "name": "base" }))
+        .await
+        .expect_error(412, "name of a template");
+    create_snapshot(&first, json!({ "name": "named:v2" })).await.expect_error(501, "with a tag");
+    create_snapshot(&first, json!({ "memory": false })).await.expect_error(501, "memory");
+    let unnamed = create_snapshot(&first, json!({})).await.expect_status(201);
+    create_snapshot(&first, json!({ "name": "named" })).await.expect_status(201);
+    let named = create_snapshot(&second, json!({ "name": "named" })).await.expect_status(201);
+    let page = call("GET /snapshots?limit=1").await;
+    assert_eq!(page.headers["x-next-token"], "named");
+    assert_eq!(page.expect_status(200), json!([named]));
+    let by_sandbox = format!("GET /snapshots?sandboxID={}", get_id(&first));
+    assert_eq!(call(&by_sandbox).await.expect_status(200), json!([unnamed]));
+    assert_eq!(call("GET /snapshots?name=named").await.expect_status(200), json!([named]));
+
+    let options = json!({ "templateID": named["snapshotID"] });
+    let child = adapter.call_api("POST /v2/sandboxes", options.clone()).await.expect_status(201);
+    let parent = adapter.cluster.client.get_session(&get_id(&child)).await.unwrap().parent;
+    assert_eq!((parent, &child["templateID"]), (Some(get_id(&second)), &json!("named")));
+    for name in ["base", "named"] {
+        call(&format!("GET /templates/aliases/{name}")).await.expect_status(200);
+        assert_eq!(
+            call(&format!("GET /templates/{name}/tags")).await.expect_status(200)[0]["tag"],
+            "default"
+        );
+    }
+    call("DELETE /templates/base").await.expect_error(501, "sandplane template delete");
+    call("DELETE /templates/named%3Adefault").await.expect_status(204);
+    for request_line in [
+        "DELETE /templates/named",
+        "GET /templates/aliases/named",
+        "GET /templates/aliases/base:v2",
+    ] {
+        call(request_line).await.expect_error(404, "does not exist");
+    }
+    adapter
+        .call_api("POST /v2/sandboxes", options)
+        .await
+        .expect_error(404, "template named does not exist");
 }
 
 const AGENT_HEADER: (&str, &str) = ("sandplane-guest-agent", "0.5.7");

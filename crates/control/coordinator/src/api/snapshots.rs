@@ -138,6 +138,7 @@ fn to_api_snapshot(snapshot: &NamedSnapshot) -> api::Snapshot {
         generation: source.entry,
         session: source.parent.clone(),
         template: spec.template.as_ref().map(|build| build.get_upload().0.clone()),
+        platform: spec.get_platform().cloned(),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
         saved_at: jiff::Timestamp::from_millisecond(snapshot.get_unix_millis()).unwrap_or_default(),

@@ -162,7 +162,9 @@ fn unregistered_uploads_of_a_registered_template_are_swept_unless_the_cluster_wa
             script.cluster.world().sleep(24 * script.cluster.config().sweep_interval).await;
             (unregistered_counts, count_after_sweeps().await)
         };
-        assert_result(None, count_objects, ([2, 2], [2, if is_imported { 2 } else { 0 }]));
+        for counts in run_script_with_sweep_interval(None, 10 * SECOND, count_objects) {
+            assert_eq!(counts, ([2, 2], [2, if is_imported { 2 } else { 0 }]));
+        }
     }
 }
 

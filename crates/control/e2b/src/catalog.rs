@@ -1,0 +1,199 @@
+//! Snapshots, and the routes that read templates. E2B has one namespace for both, in which a template
+//! hides a snapshot of its name.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, RawQuery, State};
+use axum::response::IntoResponse;
+use http::StatusCode;
+use sandplane_client::ClientError;
+use sandplane_lifecycle::{SessionId, SnapshotName, TaggedName, TemplateTag};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{
+    CreateSession, CreateSnapshot, ListSnapshots, Session, Snapshot, Template,
+};
+use sandplane_runtime::{Body, Response};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Adapter;
+use crate::error::E2bError;
+use crate::lifecycle::{parse_id, read_options};
+use crate::listing::parse_query;
+use crate::options::SnapshotOptions;
+use crate::sandbox::{get_cpu_count, require_complete};
+
+const MAX_PAGE_SIZE: u32 = 100;
+
+#[derive(Deserialize)]
+struct SnapshotQuery {
+    #[serde(rename = "sandboxID")]
+    sandbox_id: Option<SessionId>,
+    name: Option<TaggedName>,
+    limit: Option<u32>,
+    #[serde(rename = "nextToken")]
+    next_token: Option<SnapshotName>,
+}
+
+fn parse_name(text: &str) -> Result<TaggedName, E2bError> {
+    text.parse().map_err(|error| ErrorCode::InvalidRequest.with_message(error).into())
+}
+
+/// Returns `None` unless `name` has the default tag, which is a snapshot's only one.
+fn to_snapshot_name(name: &TaggedName) -> Option<SnapshotName> {
+    name.name.as_str().parse().ok().filter(|_| name.tag == TemplateTag::default())
+}
+
+fn describe_snapshot(snapshot: &Snapshot) -> Value {
+    let id = format!("{}:{}", snapshot.name, TemplateTag::default());
+    json!({ "snapshotID": id, "names": [id] })
+}
+
+fn reject_unknown_name(name: &TaggedName) -> E2bError {
+    ErrorCode::NotFound.with_message(format_args!("template {name} does not exist")).into()
+}
+
+fn ignore_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// As in E2B, a name that is taken moves to the new snapshot.
+pub(crate) async fn create_snapshot(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), E2bError> {
+    let (id, options): (_, SnapshotOptions) = (parse_id(&id)?, read_options(body).await?);
+    options.validate()?;
+    let name = match options.name {
+        Some(name) => name,
+        None => parse_name(&format!("snapshot-{:016x}", adapter.runtime.random_u64()))?,
+    };
+    let snapshot_name = to_snapshot_name(&name)
+        .ok_or_else(|| E2bError::Unsupported("a snapshot with a tag".into()))?;
+    require_complete(adapter.find_live_session(&id).await?)?;
+    if adapter.find_build(&name).await?.is_some() {
+        let message = format!("{name} is the name of a template; choose another for the snapshot");
+        return Err(ErrorCode::AlreadyExists.with_message(message).into());
+    }
+    let request = CreateSnapshot { replace: true, ..CreateSnapshot::new(snapshot_name) };
+    match adapter.client.create_snapshot(&id, request).await {
+        Ok(snapshot) => Ok((StatusCode::CREATED, Json(describe_snapshot(&snapshot)))),
+        Err(error) => Err(adapter.explain_failure(&id, error).await),
+    }
+}
+
+pub(crate) async fn list_snapshots(
+    State(adapter): State<Arc<Adapter>>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, E2bError> {
+    let SnapshotQuery { sandbox_id: session, name, limit, next_token: cursor } =
+        parse_query(&query.unwrap_or_default())?;
+    let (snapshots, next_cursor) = if let Some(name) = name {
+        let snapshot = adapter.find_snapshot(&name).await?;
+        let is_match = |snapshot: &Snapshot| session.is_none_or(|id| id == snapshot.session);
+        (Vec::from_iter(snapshot.filter(is_match)), None)
+    } else {
+        let limit = Some(limit.unwrap_or(MAX_PAGE_SIZE).clamp(1, MAX_PAGE_SIZE));
+        let page = adapter.client.list_snapshots(&ListSnapshots { session, limit, cursor }).await?;
+        (page.snapshots, page.next_cursor)
+    };
+    let next_token = next_cursor.map(|name| [("x-next-token", name.to_string())]);
+    Ok((next_token, Json(Vec::from_iter(snapshots.iter().map(describe_snapshot)))).into_response())
+}
+
+pub(crate) async fn delete_snapshot(
+    State(adapter): State<Arc<Adapter>>,
+    Path(name): Path<String>,
+) -> Result<StatusCode, E2bError> {
+    let name = parse_name(&name)?;
+    if let Some(snapshot) = to_snapshot_name(&name)
+        && ignore_not_found(adapter.client.delete_snapshot(&snapshot).await)?.is_some()
+    {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    Err(match adapter.find_build(&name).await? {
+        Some(_) => E2bError::Unsupported(
+            "deleting a template here; run `sandplane template delete`".into(),
+        ),
+        None => reject_unknown_name(&name),
+    })
+}
+
+pub(crate) async fn get_alias(
+    State(adapter): State<Arc<Adapter>>,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, E2bError> {
+    let name = parse_name(&name)?;
+    adapter.find_cpu_count(&name).await?;
+    Ok(Json(json!({ "templateID": name.name, "public": false })))
+}
+
+/// A build's id is its `upload_id`, or a snapshot's `generation`. The time of a tag is not recorded.
+pub(crate) async fn list_tags(
+    State(adapter): State<Arc<Adapter>>,
+    Path(name): Path<String>,
+) -> Result<Json<Vec<Value>>, E2bError> {
+    let name = TaggedName::from(parse_name(&name)?.name);
+    let describe_tag = |tag: &TemplateTag, id: u64, time: jiff::Timestamp| {
+        let build_id = format!("00000000-0000-0000-{:04x}-{:012x}", id >> 48, id % (1 << 48));
+        json!({ "tag": tag, "buildID": build_id, "createdAt": time })
+    };
+    let mut tags = Vec::new();
+    for build in
+        adapter.client.list_templates().await?.iter().filter(|build| build.name == name.name)
+    {
+        tags.extend(
+            build.tags.iter().map(|tag| describe_tag(tag, build.upload_id, Default::default())),
+        );
+    }
+    if tags.is_empty() {
+        let snapshot =
+            adapter.find_snapshot(&name).await?.ok_or_else(|| reject_unknown_name(&name))?;
+        tags.push(describe_tag(&name.tag, snapshot.generation.0, snapshot.saved_at));
+    }
+    Ok(Json(tags))
+}
+
+impl Adapter {
+    async fn find_build(&self, name: &TaggedName) -> Result<Option<Template>, ClientError> {
+        let mut builds = self.client.list_templates().await?.into_iter();
+        Ok(builds.find(|build| build.name == name.name && build.tags.contains(&name.tag)))
+    }
+
+    async fn find_snapshot(&self, name: &TaggedName) -> Result<Option<Snapshot>, ClientError> {
+        let Some(name) = to_snapshot_name(name) else { return Ok(None) };
+        ignore_not_found(self.client.get_snapshot(&name).await)
+    }
+
+    /// Returns the number of CPUs of the template or snapshot `name`, or `not_found`.
+    pub(crate) async fn find_cpu_count(&self, name: &TaggedName) -> Result<u32, E2bError> {
+        let platform = match self.find_build(name).await? {
+            Some(build) => build.platform,
+            None => {
+                self.find_snapshot(name).await?.ok_or_else(|| reject_unknown_name(name))?.platform
+            }
+        };
+        Ok(get_cpu_count(platform.as_ref()))
+    }
+
+    /// Sends `request` for the template `name`, or else for the snapshot.
+    pub(crate) async fn create_from_source(
+        &self,
+        name: &TaggedName,
+        request: CreateSession,
+    ) -> Result<Session, ClientError> {
+        let (template, tag) = (Some(name.name.clone()), Some(name.tag.clone()));
+        let result =
+            self.client.create_session(&CreateSession { template, tag, ..request.clone() }).await;
+        let is_unknown =
+            result.as_ref().is_err_and(|error| error.code() == Some(ErrorCode::NotFound));
+        let Some(snapshot) = to_snapshot_name(name).filter(|_| is_unknown) else { return result };
+        let request = CreateSession { snapshot: Some(snapshot), ..request };
+        ignore_not_found(self.client.create_session(&request).await)?.map_or(result, Ok)
+    }
+}
