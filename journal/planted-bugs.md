@@ -108,3 +108,16 @@ one.
 All 14 passed without a change of the product. Three first failed their own order check: the simulated
 network had cancelled the delayed report, so the outcome was right although the ordering never
 occurred. That is why each test matches its timeline.
+
+## The cost of the test, with 82 bugs
+
+The test had grown to about 100 core-minutes. A measurement of seeds 0 to 119 for each bug found three causes.
+
+| Cause | Cost | Change |
+|---|---|---|
+| The search was parallel again, and wasted a seed for each of 32 cores and each bug | About 2,500 seeds | One thread for each bug |
+| All seeds up to the last catch ran without a bug | As many as the rarest bug took | Only each catching seed. Sweeps cover the rest. |
+| Ten bugs were not caught in 120 seeds, and five took over 70 | 8 core-minutes for the five, and at least 20 for the ten | An ignored test searches them |
+
+The other 67 took 14 core-minutes, with the last catch at seed 49. Deleting the rare bugs was rejected: most have no scripted test that enables them, and
+they are the only measure of what a long sweep can see. Recording a catching seed for each was rejected too, since any new draw in the plan voids it.

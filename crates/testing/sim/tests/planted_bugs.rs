@@ -3,77 +3,90 @@
 #![allow(clippy::unwrap_used, clippy::disallowed_methods)]
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::{fs, thread};
 
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{
-    Detection, Invariant, PLANTED_BUGS, PlantedBug, RunOptions, RunReport, run_sweep,
-};
+use sandplane_sim::{Detection, Invariant, PLANTED_BUGS, PlantedBug, RunOptions};
 
-/// Returns a seed below the bound in which `swarm` catches `bug`, if it is one that `swarm` must catch.
-fn find_catching_seed(bug: &PlantedBug) -> Option<Result<u64, String>> {
+/// The seed bound of the bugs that only the ignored test searches.
+const RARE_SEED_BOUND: u64 = 5000;
+
+/// Returns a seed below the bound that passes, and in which `swarm` catches `bug`.
+fn find_catching_seed(bug: &PlantedBug) -> Result<u64, String> {
     let PlantedBug { name, detection: Detection::Swarm { invariant, check, seed_bound } } = *bug
     else {
-        return None;
+        return Err(format!("a scripted test catches {}", bug.name));
     };
     let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
-    let find_catch = |report: RunReport| match report.violations.first() {
-        Some(violation) if (violation.invariant, violation.rule) == (invariant, check) => {
-            println!("{name}: seed {}: {violation}", report.seed);
-            ControlFlow::Break(report.seed)
-        }
-        _ => ControlFlow::Continue(()),
+    let catches_bug = |&seed: &u64| {
+        let violations = Plan::generate(seed).run(&options).violations;
+        violations.first().is_some_and(|first| (first.invariant, first.rule) == (invariant, check))
     };
-    let run_seed = |seed| Plan::generate(seed).run(&options);
-    let thread_count = thread::available_parallelism().unwrap();
-    let seed = run_sweep(0..seed_bound, thread_count, run_seed, find_catch).break_value();
-    Some(
-        seed.ok_or(format!("{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}")),
-    )
+    let seed = (0..seed_bound).find(catches_bug).ok_or_else(|| {
+        format!("{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}")
+    })?;
+    println!("{name}: seed {seed} of {seed_bound}");
+    match Plan::generate(seed).run(&RunOptions::default()).violations.first() {
+        Some(violation) => Err(format!("seed {seed} fails without {name}: {violation}")),
+        None => Ok(seed),
+    }
+}
+
+fn list_swarm_bugs(is_rare: bool) -> impl Iterator<Item = (&'static PlantedBug, Invariant)> {
+    PLANTED_BUGS.iter().filter_map(move |bug| match bug.detection {
+        Detection::Swarm { invariant, seed_bound, .. } => {
+            ((seed_bound >= RARE_SEED_BOUND) == is_rare).then_some((bug, invariant))
+        }
+        Detection::Test(_) => None,
+    })
+}
+
+/// Each bug has one thread, because a parallel search wastes one seed for each core.
+fn assert_swarm_catches_bugs(is_rare: bool) {
+    let (bugs, misses) = (Mutex::new(list_swarm_bugs(is_rare)), Mutex::new(Vec::new()));
+    let take_bug = || bugs.lock().unwrap().next();
+    let search_bugs = || {
+        while let Some((bug, _)) = take_bug() {
+            let miss = find_catching_seed(bug).err();
+            misses.lock().unwrap().extend(miss);
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(search_bugs);
+        }
+    });
+    assert_eq!(misses.into_inner().unwrap(), [""; 0]);
 }
 
 #[test]
-fn swarm_catches_each_bug_in_a_seed_that_passes_without_it() {
-    let results: Vec<_> = PLANTED_BUGS.iter().filter_map(find_catching_seed).collect();
-    let misses: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
-    assert!(misses.is_empty(), "{misses:#?}");
-    let last_seed = results.into_iter().flatten().max().unwrap();
-    let run_seed = |seed| Plan::generate(seed).run(&RunOptions::default());
-    let find_failure = |report: RunReport| match report.violations.first() {
-        Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
-        None => ControlFlow::Continue(()),
-    };
-    let outcome = run_sweep(
-        0..last_seed + 1,
-        thread::available_parallelism().unwrap(),
-        run_seed,
-        find_failure,
-    );
-    assert_eq!(outcome.break_value(), None, "a seed fails without a planted bug");
+fn swarm_catches_each_frequent_bug_in_a_seed_that_passes_without_it() {
+    assert_swarm_catches_bugs(false);
+}
+
+#[test]
+#[ignore = "runs thousands of seeds"]
+fn swarm_catches_each_rare_bug_in_a_seed_that_passes_without_it() {
+    assert_swarm_catches_bugs(true);
 }
 
 #[test]
 fn writes_that_a_host_does_not_measure_also_miss_their_checkpoint() {
     let bug = PLANTED_BUGS.iter().find(|bug| bug.name == "r23_only_requests_are_unsaved").unwrap();
     let options = RunOptions { planted_bug: Some(bug.name.to_owned()), ..RunOptions::default() };
-    let report = Plan::generate(find_catching_seed(bug).unwrap().unwrap()).run(&options);
+    let report = Plan::generate(find_catching_seed(bug).unwrap()).run(&options);
     let rules: Vec<_> = report.violations.iter().map(|violation| violation.rule).collect();
     assert_eq!(rules, ["unsaved_age_too_low", "writes_not_checkpointed"]);
 }
 
 #[test]
 fn swarm_has_a_bug_for_each_rule_and_promise() {
-    let swarm_bugs = || {
-        PLANTED_BUGS.iter().filter_map(|bug| match bug.detection {
-            Detection::Swarm { invariant, .. } => Some((bug.name, invariant)),
-            Detection::Test(_) => None,
-        })
-    };
+    let swarm_bugs = || list_swarm_bugs(false).map(|(bug, invariant)| (bug.name, invariant));
     assert!(swarm_bugs().count() >= 20);
-    for rule in (1..=16).chain(20..=23) {
+    for rule in (1..=16).chain(20..=23).chain(25..=29) {
         assert!(swarm_bugs().any(|(name, _)| name.starts_with(&format!("r{rule}_"))), "R{rule}");
     }
     for promise in [Invariant::P1, Invariant::P2, Invariant::P3, Invariant::P4, Invariant::P5] {
