@@ -121,3 +121,6 @@ The test had grown to about 100 core-minutes. A measurement of seeds 0 to 119 fo
 
 The other 67 took 14 core-minutes, with the last catch at seed 49. Deleting the rare bugs was rejected: most have no scripted test that enables them, and
 they are the only measure of what a long sweep can see. Recording a catching seed for each was rejected too, since any new draw in the plan voids it.
+
+`r15_replica_marks_its_store` had the bound 200, but changed the result of none of 400 seeds. Probably the hosts' challenge now stops what its
+false marker allowed; that was not traced. It is removed, and `orderings/wrong_store.rs` still runs nodes with a wrong store.

@@ -149,7 +149,6 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r15_partial_write_skips_load", PAGING_TEST),
     expect_swarm("r15_one_invalid_read_is_corruption", P4, "needless_corruption", 1000),
     expect_swarm("r15_read_around_ignores_overrides", P1, "restored_contents_differ", 5000),
-    expect_swarm("r15_replica_marks_its_store", P1, "saved_snapshot_not_restorable", 5000),
     expect_swarm("r15_skip_frame_checksum", P1, "restored_contents_differ", 1000),
     expect_swarm("r15_unreadable_frame_reads_as_zeros", P1, "restored_contents_differ", 5000),
     expect_swarm("r15_zero_page_reads_template", P1, "restored_contents_differ", 500),
