@@ -113,6 +113,17 @@ pub(crate) fn run_script_with_bug(
 
 impl Script {
     async fn create_session(&self) {
+        // Placement avoids a host whose lease is not known to be archived.
+        let cluster = &self.cluster;
+        let lease_index = cluster.read_committed_state(|state| {
+            state.get_host(&cluster.get_host_id(1)).unwrap().get_leased_since()
+        });
+        let is_lease_archived = |node| {
+            let position = cluster.get_coordinator(node).unwrap().get_archive_position();
+            position.is_some_and(|position| position.index >= lease_index)
+        };
+        self.wait_until("the archived lease", || cluster.list_replicas().any(is_lease_archived))
+            .await;
         let request = CreateSession {
             memory_bytes: Some(SIZE.memory_bytes),
             disk_bytes: Some(SIZE.disk_bytes),
