@@ -16,17 +16,8 @@ latency (`operator/slow_store_times_out_cli_delete`). The former recovery had lo
 
 The wrong guess was that each step could stand alone. The waits change what the former recovery finds, so they must arrive with the replay.
 
-## Where the work is
+## Outcome
 
-| Commit | Contents | State |
-|---|---|---|
-| b5d15f6b | Writer, waits, bucket moves, streamed backups, single deletes, numbered node messages, HTTP/2 | Reduced scenarios, three full-size ones, the dashboard, the SDK example and 52 of 54 required cases pass. The tests do not compile. `e2b/http2_streams_are_independent` ended with a connection reset. |
-| 1ebe0989 | Tombstones wait for their archived delete | Tested only before its rebase |
-| c9867f8c | The replay | Not run |
-| 10085eae | Removal of the hints | Unfinished; needs the replay |
-| cc2ac510 | The recovery cases, ported | Three were run |
-| 775ecb62 | Placement by one score, and the refusal of a restore on a full disk | Orderings pass; no `swarm` or scenario was run |
-| de6abfe3 | Work toward `max_unsaved_age` | Unfinished |
-| cecbda8d | The guests' network, and container images | Not run in CI |
-| 025c0d94 | The gated switch of R28, and the feature for test tools | Its new tests passed in a copy |
-| b3a98318 | Numbered fields, controllers and the loss fixes, without the archive | Its checks did not finish |
+The withdrawn commits were restored together with the replay, on a branch that reached main only once it passed. Running the ported cases on
+real processes then found six regressions of the replay that its simulator tests had not, three of them stale reads; `swarm` found
+needless recoveries in 0.6% of its seeds. So the replay as it stood at the withdrawal (c9867f8c) would have been unsafe to merge.
