@@ -41,6 +41,10 @@ Only the last option was built.
 | Suspend Raft's snapshots until the comparison | The log is in memory, and an outage has no limit |
 | Commit the index of the last command before the restart | Chosen. It survives compaction and further restarts. It costs two commands, and only if the archive's end takes over 500 ms longer than the hosts' answers. |
 
+The first version of that was wrong twice. It let the log archive its own commands above the committed index, which then looked lost: 0.6% of
+`swarm` seeds began a needless recovery. Now no writer continues until a comparison has ended the deferral. And a base waited for the whole comparison, which a
+sealed cluster never finishes, so a seal that needed a base was never archived (seed 59 of the restore sweep). A base now waits only for the hosts and the deferral.
+
 ## A damaged last segment
 
 Running replicas know the archive's end, and never read it. After a joint restart they must, so a damaged last segment stopped all saves and VM starts until
@@ -57,6 +61,8 @@ silence of every host that saw a later command. A recovery never skips a segment
 | `r14_resume_precedes_log_check` in three orderings | In the one where only a host knows the loss. In the others the archive's comparison or a create's own wait is a second guard. |
 | `r14_discarded_capture_returns` after each kind of restart | After an import, since nothing else looks for captures. All orderings still assert the value. |
 | A kept older VM's checkpoint without the record hint | `second_recovery_keeps_the_older_vm_on_which_a_rollback_continued`, with each VM saved or not |
+| The restore sweep and its planted bugs | One sweep replays and one imports. A replay alone reached none of the importer's code. |
+| `unbound_vm_can_run` during a recovery | Suspended for a session without consent while the former leases last, since a host that was given up may still run its latest VM |
 | A damaged hint blocks no resume | `base_continues_an_archive_whose_last_segments_are_damaged` |
 
 ## Switches

@@ -91,7 +91,8 @@ impl Archiver<'_> {
         if !self.engine.has_marker(timeline).await? {
             return Err(WriteError::MarkerMissing(timeline));
         }
-        let is_compared = self.cluster.get_comparison_stage() == ComparisonStage::Finished;
+        // A later stage begins with the comparison with the archive, or with its committed deferral.
+        let is_compared = self.cluster.get_comparison_stage() > ComparisonStage::Hosts;
         let (mut end, is_condition_enforced) = futures::try_join!(
             self.archive.find_end_past_damage(),
             self.archive.probe_condition()
@@ -186,6 +187,7 @@ impl Archiver<'_> {
         timeline: TimelineId,
         end: Option<&ArchiveEnd>,
     ) -> Result<Option<Appended>, WriteError> {
+        self.check_comparison()?;
         let base = self.write_base(end).await?;
         self.create_segment(timeline, end, base.index, SegmentContents::Base(base)).await
     }
@@ -204,9 +206,7 @@ impl Archiver<'_> {
         if current_timeline != Some(timeline) {
             return Ok(None);
         }
-        if self.cluster.read(ClusterState::get_deferred_comparison).is_some() {
-            return Err(WriteError::Uncompared);
-        }
+        self.check_comparison()?;
         let own_base = match contents {
             SegmentContents::Base(base) => Some(base),
             SegmentContents::Commands(_, base) => base,
@@ -276,6 +276,11 @@ impl Archiver<'_> {
             return Err(WriteError::Diverged(position.index));
         }
         Ok(is_same_log && compare_with_log() == Some(true))
+    }
+
+    fn check_comparison(&self) -> Result<(), WriteError> {
+        let comparison = self.cluster.read(ClusterState::get_deferred_comparison);
+        comparison.map_or(Ok(()), |_| Err(WriteError::Uncompared))
     }
 
     fn announce_end(&self, end: ArchiveEnd) {
