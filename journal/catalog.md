@@ -74,3 +74,30 @@ Tags point only to builds. E2B's named snapshots replace a named snapshot instea
 `swarm` gives a quarter of its seeds a family with its own model. The first 271 such seeds passed, and three planted bugs were each caught in
 3 of the first 4. In the recovery sweep, 8 of 42 seeds reported a lost write: the sweep's own client wrote to the cell of the family's
 second write. That was the test's fault, and the client now leaves the family alone.
+
+## Measurements
+
+`crates/testing/sim/tests/forks.rs`, one seed, in simulated time: 8 hosts, 30 ms for each GET and PUT, no bandwidth limit, and 4 MiB of
+incompressible memory. Nothing was timed on real hosts or with a sandbox of full size.
+
+| | Result | Goal |
+|---|---|---|
+| 100 forks of a running session with 4 MiB unsaved, to the last first answer | 244 ms | 1 s |
+| 100 creates from a named snapshot, on the hosts that ran those forks | 98 ms | 230 ms and the archive's lag |
+| Stored bytes of that family, after each fork wrote 64 KiB, over its distinct bytes | 1.009 | 1.2 |
+| Resume without a cache and first read, at depth 2 and at depth 200 | 70 ms, 68 ms | 1.2 times |
+| Stored over live bytes of that chain, whose ancestors are deleted | 1.73 | 2 |
+
+The chain ended with 61 lenders, not the guessed 32: small packs are merged only once a VM has loaded them, and each of the 64 ranges had
+another last writer. An upload lists each lender's keys, so it sends that many listings. The 1.73 is the root's single pack, which is mostly
+obsolete and stays for the same reason.
+
+E2B's own tests of forks and snapshots pass on QEMU guests, 14 of 15. The other needs a snapshot without memory.
+
+## Not solved
+
+- A process that is running at a fork continues before the guest's init has handled the reseed. Closing that gap needs the guest's processes
+  frozen in every capture, since any checkpoint can become an entry. An attempt to count the equal bytes was inconclusive: it excluded those
+  that the parent drew too, and the parent may draw the same ones.
+- The first restore of another session's snapshot on a host takes that owner's cached files for outdated and removes them, unless the
+  manifest is cached. That costs only cache misses.

@@ -16,13 +16,13 @@ fn select_rewrite_sources(machine: &VmMachine) -> RewriteSources {
     Some([assignment.saved.clone(), assignment.template.clone()])
 }
 
-/// Pins the cached objects of the session and its template while a rewrite is required, from this
+/// Pins the cached objects of the session, its lenders and its template while a rewrite is required, from this
 /// call until the returned future is dropped. That future never completes.
 pub(crate) fn pin_rewrite_sources(
     host: &Arc<Host>,
     slot: &Arc<VmSlot>,
 ) -> impl Future<Output = ()> + use<> {
-    let (engine, slot) = (host.engine.clone(), slot.clone());
+    let (engine, host, slot) = (host.engine.clone(), host.clone(), slot.clone());
     let create_pin = move |slot: &VmSlot| {
         let sources = select_rewrite_sources(&slot.machine.lock());
         (engine.pin_cached_objects(sources.iter().flatten().flatten()), sources)
@@ -31,6 +31,10 @@ pub(crate) fn pin_rewrite_sources(
     async move {
         loop {
             let (_, sources) = &pin;
+            let _lender_pin = match sources {
+                Some([Some(saved), _]) => host.engine.pin_lender_objects(saved).await,
+                _ => None,
+            };
             slot.wait_for_machine(|machine| select_rewrite_sources(machine) != *sources).await;
             pin = create_pin(&slot);
         }

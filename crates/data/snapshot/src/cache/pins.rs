@@ -1,5 +1,6 @@
 //! Keeping cached objects that may be the only intact copies.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sandplane_lifecycle::SnapshotRef;
@@ -7,6 +8,8 @@ use sandplane_lifecycle::SnapshotRef;
 use super::ObjectCache;
 use super::names::format_owner_prefix;
 use crate::SnapshotEngine;
+use crate::format::manifest::Manifest;
+use crate::io::IoClass;
 
 /// Exempts files from eviction until it is dropped. The erasure of a deleted session ignores it.
 #[must_use]
@@ -24,6 +27,23 @@ impl ObjectCache {
 }
 
 impl SnapshotEngine {
+    /// Pins the files that the other owners of `snapshot`'s packs have in the cache now. It reads only the
+    /// cache, so it pins nothing if that lacks the manifest.
+    pub async fn pin_lender_objects(&self, snapshot: &SnapshotRef) -> Option<CachePin> {
+        let (cache, keys) = (self.shared.cache.as_ref()?, &self.shared.keys);
+        let key = keys.format_manifest_key(snapshot);
+        let data = cache.read_range(IoClass::Session, &key, 0..snapshot.manifest.length).await?;
+        let data = Some(data)
+            .filter(|data| snapshot.manifest.matches_hash(blake3::hash(data).as_bytes()))?;
+        let packs = Manifest::decode(&data).ok()?.packs;
+        let pin = CachePin { token: Arc::default() };
+        for lender in packs.into_iter().filter_map(|entry| entry.owner).collect::<BTreeSet<_>>() {
+            let prefix = format_owner_prefix(&keys.format_session_prefix(&lender));
+            cache.index.lock().pin_entries(&prefix, &pin.token);
+        }
+        Some(pin)
+    }
+
     /// Pins the files that the sessions and templates of `snapshots` have in the cache now.
     pub fn pin_cached_objects<'a>(
         &self,

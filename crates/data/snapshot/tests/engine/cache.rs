@@ -160,6 +160,26 @@ fn sessions_are_listed_and_removed_separately_after_a_restart() {
 }
 
 #[test]
+fn lender_keeps_the_files_that_the_store_has_or_that_a_fork_has_pinned() {
+    run_cache_test(async |host| {
+        let (engine, parent) = (&host.fixture.engine, host.save_session("parent").await);
+        let mut child = Session { name: "child".parse().unwrap(), ..parent.clone() };
+        let snapshot = host.fixture.save_session(&mut child, true).await;
+        let count_after_purge = async || {
+            engine.remove_collected_cache_files(&parent.name).await.unwrap();
+            host.fixture.runtime.sleep(SECOND).await;
+            host.disk.count_files(&parent)
+        };
+        assert_eq!(count_after_purge().await, 5);
+        let pin = engine.pin_lender_objects(&snapshot).await;
+        engine.delete_objects(&host.fixture.store.find_keys("parent", ".pack")[..3]).await.unwrap();
+        assert_eq!(count_after_purge().await, 5);
+        drop(pin);
+        assert_eq!(count_after_purge().await, 2);
+    });
+}
+
+#[test]
 fn write_that_races_a_removal_leaves_no_unlisted_file() {
     run_cache_test(async |host| {
         host.disk.state.lock().open_delay = 10 * SECOND;
