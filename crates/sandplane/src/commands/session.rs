@@ -121,7 +121,7 @@ enum SessionCommand {
         #[arg(value_name = "DURATION", value_parser = parse_whole_seconds)]
         seconds: Option<u64>,
     },
-    /// Delete a session and its snapshots for good
+    /// Delete a session for good; its forks and named snapshots stay
     Delete(Target),
     /// Copy bytes from the guest to standard output, resuming the session if needed
     Read {
