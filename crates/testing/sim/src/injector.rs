@@ -24,6 +24,8 @@ use crate::host_messages::classify_message;
 use crate::obstacles::list_network_obstacles;
 use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass};
 
+/// Time after the end of all faults in which an operator must be able to seal and open a timeline.
+const BUCKET_MOVE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_VM_STALL: Duration = Duration::from_secs(15);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Probability that a failed or cancelled store write is applied later.
@@ -63,7 +65,8 @@ pub async fn inject_faults(cluster: &Cluster, faults: &[Fault], duration: Durati
     for node in cluster.list_servers() {
         cluster.start_node(node);
     }
-    future::join_all(injector.bucket_moves.take()).await;
+    let bucket_moves = future::join_all(injector.bucket_moves.take());
+    cluster.require_completion("a bucket move", BUCKET_MOVE_TIMEOUT, bucket_moves).await;
     cluster.monitor().end_faults();
 }
 
