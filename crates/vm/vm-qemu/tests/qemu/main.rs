@@ -33,6 +33,7 @@ macro_rules! test_both_modes {
 
 mod captures;
 mod confinement;
+mod contents;
 mod contract;
 mod discards;
 mod guests;

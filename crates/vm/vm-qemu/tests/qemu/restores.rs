@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use sandplane_vm::{MissingPages, VmError};
-use sandplane_vm_qemu::QemuSettings;
 
 use crate::guests::{run_shell, wait_for_guest};
 use crate::machines::{QemuMachine, set_file_size_limit};
 use crate::support::*;
-use crate::template::{GUEST_SIZE, Snapshot, build_snapshot, get_settings, get_template};
+use crate::template::{GUEST_SIZE, get_template, get_two_cpu_template};
 
 test_both_modes!(
     completed_restore_can_start_over => check_repeated_restore(Mode::default()),
@@ -31,15 +30,12 @@ async fn check_repeated_restore<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZ
 }
 
 async fn check_cpus<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
-    static OTHER_TEMPLATE: tokio::sync::OnceCell<Snapshot> = tokio::sync::OnceCell::const_new();
-    let settings = QemuSettings { cpu_model: "qemu64".into(), cpu_count: 2, ..get_settings() };
-    let other_template = OTHER_TEMPLATE.get_or_init(|| build_snapshot(settings)).await;
     let driver = machine.open_qemu_driver().await;
     let command = "echo $(nproc) \
         $(grep -owE 'cx16|lahf_lm|pni|popcnt|sse4_[12]|ssse3' /proc/cpuinfo | sort -u)";
     for (index, template, expected) in [
         (1, get_template().await, "1 cx16 lahf_lm pni popcnt sse4_1 sse4_2 ssse3"),
-        (2, other_template, "2 cx16 lahf_lm pni"),
+        (2, get_two_cpu_template().await, "2 cx16 lahf_lm pni"),
     ] {
         let vm = template.start_vm(&*driver, &create_key(index)).await;
         assert_eq!(run_shell(&*vm, command).await, expected);

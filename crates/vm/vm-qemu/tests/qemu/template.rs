@@ -122,6 +122,13 @@ pub(crate) async fn get_template() -> &'static Snapshot {
     TEMPLATE.get_or_init(|| build_snapshot(get_settings())).await
 }
 
+/// Returns a template with two `qemu64` CPUs.
+pub(crate) async fn get_two_cpu_template() -> &'static Snapshot {
+    static TEMPLATE: OnceCell<Snapshot> = OnceCell::const_new();
+    let settings = QemuSettings { cpu_model: "qemu64".into(), cpu_count: 2, ..get_settings() };
+    TEMPLATE.get_or_init(|| build_snapshot(settings)).await
+}
+
 pub(crate) async fn build_snapshot(settings: QemuSettings) -> Snapshot {
     let (inputs, _programs) = create_inputs();
     let images =
