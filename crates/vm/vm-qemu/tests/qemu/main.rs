@@ -47,6 +47,7 @@ mod restores;
 #[path = "../../../vm-process/tests/drivers/support.rs"]
 mod support;
 mod template;
+mod throughput;
 mod versions;
 mod window;
 mod writeback;
