@@ -79,8 +79,7 @@ impl<S: Storage> Control<'_, S> {
         for (device, pages) in Device::ALL.into_iter().zip(&missing.pages) {
             self.validate_page_indexes(device, pages)?;
         }
-        self.0.pages.lock().mark_missing(missing);
-        Ok(())
+        self.0.pages.lock().mark_missing(missing).map_err(describe_failure("mark missing pages"))
     }
 
     /// Writes those of `pages` that are still missing, and returns them.
@@ -96,6 +95,15 @@ impl<S: Storage> Control<'_, S> {
         store.wake_accesses();
         let installed = installed.inspect_err(|error| store.needs().record_write_error(error));
         installed.map_err(describe_failure("install pages"))
+    }
+
+    /// Records that an agent has copied the missing ones of the memory `pages` through `target`. Returns
+    /// `false`, and leaves them missing, if the storage has revoked that.
+    pub fn confirm_install(&self, target: u64, pages: &RoaringBitmap) -> Result<bool, VmError> {
+        self.validate_page_indexes(Device::Memory, pages)?;
+        let result = self.0.pages.lock().confirm_install(target, pages);
+        self.0.pages.wake_accesses();
+        result.map_err(describe_failure("install pages"))
     }
 
     /// Writes those of `pages` that are lost. Returns the first that had other contents, at which the

@@ -21,7 +21,7 @@ mod store;
 pub use capture::CaptureNumber;
 pub use control::{Control, VmState};
 pub use faults::{Access, AccessKind};
-pub use page_runs::{iterate_page_runs, read_page_runs};
+pub use page_runs::{iterate_page_runs, iterate_subset_runs, read_page_runs};
 pub use run_number::{LatestRun, get_run_number};
 pub use run_state::{DriverInstance, Lease, RunState};
 pub use storage::{Area, LOST_PAGE, Storage};

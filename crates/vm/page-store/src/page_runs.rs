@@ -37,7 +37,7 @@ pub fn iterate_page_runs(
 
 /// Yields each run of consecutive pages of `subset` as its offset in the device and its bytes in the
 /// concatenation of `pages`.
-pub(crate) fn iterate_subset_runs(
+pub fn iterate_subset_runs(
     subset: &RoaringBitmap,
     pages: &RoaringBitmap,
     page_bytes: u32,

@@ -98,11 +98,16 @@ impl<S: Storage> Pages<S> {
         Ok(())
     }
 
-    pub(crate) fn mark_missing(&mut self, missing: MissingPages) {
+    pub(crate) fn mark_missing(&mut self, missing: MissingPages) -> io::Result<()> {
         self.end_capture();
         // Later installs can overwrite pages of that capture.
         self.storage.record_change();
+        for (index, device) in Device::ALL.into_iter().enumerate() {
+            let pages = &self.missing.pages[index] | &missing.pages[index];
+            self.storage.discard_missing_pages(device, &pages)?;
+        }
         self.missing = missing;
+        Ok(())
     }
 
     /// Writes those of `pages` that are missing, and returns them. No capture holds a missing page,
@@ -124,12 +129,32 @@ impl<S: Storage> Pages<S> {
             }
         }
         for (offset, span) in iterate_subset_runs(&installed, pages, page_bytes) {
-            write_all(&mut self.storage, Area::Live(device), offset, &data[span])
-                .map_err(|failure| failure.error)?;
+            write_all_with(offset, &data[span], |offset, data| {
+                self.storage.install_at(device, offset, data)
+            })
+            .map_err(|failure| failure.error)?;
         }
-        self.resident[device as usize] |= &installed;
-        self.missing.pages[device as usize] -= &installed;
+        self.record_install(device, &installed);
         Ok(installed)
+    }
+
+    pub(crate) fn confirm_install(
+        &mut self,
+        target: u64,
+        pages: &RoaringBitmap,
+    ) -> io::Result<bool> {
+        self.apply_pending_undo(Device::Memory)?;
+        let installed = pages & &self.missing.pages[Device::Memory as usize];
+        let is_confirmed = self.storage.confirm_install(target, &installed);
+        if is_confirmed {
+            self.record_install(Device::Memory, &installed);
+        }
+        Ok(is_confirmed)
+    }
+
+    fn record_install(&mut self, device: Device, pages: &RoaringBitmap) {
+        self.resident[device as usize] |= pages;
+        self.missing.pages[device as usize] -= pages;
     }
 
     /// Writes those of `pages` that are lost. Returns the first that had other contents, if any.
@@ -282,6 +307,8 @@ impl<S: Storage> Pages<S> {
         if let Some(undo) = &self.pending_undos[device as usize] {
             write_all(&mut self.storage, Area::Live(device), undo.offset, &undo.data)
                 .map_err(|failure| failure.error)?;
+            // An install would keep what the undo has written to a missing page.
+            self.storage.discard_missing_pages(device, &self.missing.pages[device as usize])?;
             self.pending_undos[device as usize] = None;
         }
         Ok(())
@@ -308,10 +335,17 @@ pub(crate) fn write_all(
     offset: u64,
     data: &[u8],
 ) -> Result<(), WriteFailure> {
+    write_all_with(offset, data, |offset, data| storage.write_at(area, offset, data))
+}
+
+fn write_all_with(
+    offset: u64,
+    data: &[u8],
+    mut write_at: impl FnMut(u64, &[u8]) -> io::Result<usize>,
+) -> Result<(), WriteFailure> {
     let mut written_bytes = 0;
     while written_bytes < data.len() {
-        written_bytes += storage
-            .write_at(area, offset + written_bytes as u64, &data[written_bytes..])
+        written_bytes += write_at(offset + written_bytes as u64, &data[written_bytes..])
             .map_err(|error| WriteFailure { written_bytes, error })?;
     }
     Ok(())

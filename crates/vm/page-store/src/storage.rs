@@ -2,7 +2,7 @@
 
 use std::io;
 
-use sandplane_vm::Device;
+use sandplane_vm::{Device, RoaringBitmap};
 
 /// A sparse byte array of a device's size, which starts as zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +49,19 @@ pub trait Storage: Send {
     fn write_at(&mut self, area: Area, offset: u64, data: &[u8]) -> io::Result<usize>;
     /// Sets `area` to zeros and frees its space.
     fn clear(&mut self, area: Area) -> io::Result<()>;
+    /// Like [`Self::write_at`], for whole pages that are missing.
+    fn install_at(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<usize> {
+        self.write_at(Area::Live(device), offset, data)
+    }
+    /// Returns whether the missing memory `pages` have what an agent has copied to them through `target`.
+    fn confirm_install(&mut self, _target: u64, _pages: &RoaringBitmap) -> bool {
+        false
+    }
+    /// Forgets the bytes of `pages`, which are or were missing, and revokes every target of
+    /// [`Self::confirm_install`]. A storage whose installs replace bytes has nothing to do.
+    fn discard_missing_pages(&mut self, _device: Device, _pages: &RoaringBitmap) -> io::Result<()> {
+        Ok(())
+    }
     /// Called before a change of live pages that a capture may hold. An install is no such change.
     fn record_change(&mut self) {}
     /// Makes a later access to a lost page fail with [`LOST_PAGE`], instead of ending the VM.

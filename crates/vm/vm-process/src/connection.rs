@@ -11,8 +11,9 @@ use sandplane_page_store::{DriverInstance, LatestRun};
 use sandplane_vm::{VmError, VmFailure};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 
+use crate::direct_install::InstallTargetState;
 use crate::identity::{Service, VmName, require_same_user};
 use crate::pager::PagerChannels;
 use crate::process::Process;
@@ -64,6 +65,7 @@ pub(crate) struct Connection {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) latest_run: LatestRun,
     pub(crate) pager_channels: Arc<PagerChannels>,
+    pub(crate) install_target: Arc<Mutex<InstallTargetState>>,
     pub(crate) has_pager: bool,
     /// Whether an earlier agent started the VM, which may therefore be of an earlier release.
     pub(crate) is_adopted: bool,
@@ -91,6 +93,7 @@ impl Connection {
             endpoint,
             latest_run: LatestRun::default(),
             pager_channels: Arc::default(),
+            install_target: Arc::default(),
             has_pager: true,
             is_adopted,
             instance,

@@ -11,8 +11,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::{LazyLock, OnceLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use sandplane_vm::PAGE_BYTES;
+use sandplane_vm::{PAGE_BYTES, RoaringBitmap};
 use twox_hash::XxHash3_64;
+
+use crate::install_mapping::InstallMapping;
 
 const PAGE: usize = PAGE_BYTES as usize;
 const CHECKSUM_BYTES: usize = 8;
@@ -45,6 +47,8 @@ pub(crate) struct PageFile {
     pub(crate) data: File,
     /// [`compute_checksum`] of each page. `None` if `data` is itself a memfd.
     pub(crate) checksums: Option<File>,
+    /// Only the VM's own view of its live memory can have one.
+    pub(crate) mapping: Option<InstallMapping>,
     /// The first failed writeback of `data`, which the kernel reports only once.
     writeback_error: OnceLock<io::Error>,
 }
@@ -76,7 +80,7 @@ pub fn poll_writeback_error(file: &File) -> io::Result<()> {
 
 impl PageFile {
     pub(crate) fn new(data: File, checksums: Option<File>) -> Self {
-        Self { data, checksums, writeback_error: OnceLock::new() }
+        Self { data, checksums, mapping: None, writeback_error: OnceLock::new() }
     }
 
     /// Extends the empty file `data` to `length` zeros.
@@ -158,6 +162,9 @@ impl PageFile {
 
     /// Writes a non-empty prefix of `data` at `offset`, and returns its length.
     pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<usize, PageFileError> {
+        if let Some(mapping) = &mut self.mapping {
+            return Ok(mapping.write_at(&self.data, offset, data)?);
+        }
         if self.checksums.is_none() {
             return Ok(self.write_data(offset, data)?);
         }
@@ -186,6 +193,11 @@ impl PageFile {
 
     /// Sets the file to `length` zeros, and frees its space.
     pub(crate) fn clear(&mut self, length: u64) -> Result<(), PageFileError> {
+        if let Some(mapping) = &mut self.mapping {
+            let mut pages = RoaringBitmap::new();
+            pages.insert_range(0..(length / PAGE as u64) as u32);
+            return Ok(mapping.discard_pages(&self.data, &pages)?);
+        }
         self.data.set_len(0)?;
         if let Some(checksums) = &self.checksums {
             let mut lengths = [0, get_checksum_offset(length)].into_iter();

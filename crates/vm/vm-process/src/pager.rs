@@ -92,6 +92,14 @@ impl Pager for Connection {
         data: Bytes,
     ) -> Result<(), VmError> {
         self.endpoint.name.geometry().validate_data_length(pages, &data)?;
+        if device == Device::Memory {
+            let mut channel = self.take_channel();
+            let is_installed = self.install_directly(&mut channel.stream, pages, &data).await?;
+            self.release_channel(channel);
+            if is_installed {
+                return Ok(());
+            }
+        }
         let mut indexes = pages.iter();
         let chunks = data.chunks(CHUNK_PAGES * PAGE_BYTES as usize);
         let install_chunk =

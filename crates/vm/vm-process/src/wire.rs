@@ -95,6 +95,13 @@ pub(crate) enum Command {
     /// Does nothing. A VM that does not know it has no network.
     ProbeNetwork,
     SetNetworkPolicy(NetworkPolicy),
+    /// A VM that has no install mapping replies `Done`.
+    OpenInstallTarget,
+    /// Those of `pages` that are missing have been copied to the install mapping at `address`.
+    ConfirmInstall {
+        address: u64,
+        pages: RoaringBitmap,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,6 +144,13 @@ pub(crate) enum Reply {
         clean_pages: PageSets,
     },
     StorageNeeds(StorageNeeds),
+    /// The descriptor is the userfaultfd of the memory's install mapping.
+    InstallTarget {
+        address: u64,
+        missing_pages: RoaringBitmap,
+    },
+    /// The VM has discarded the pages of a `ConfirmInstall`.
+    InstallTargetRevoked,
 }
 
 #[derive(Serialize, Deserialize)]

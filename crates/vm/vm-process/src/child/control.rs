@@ -117,6 +117,24 @@ async fn apply_command(
                 .map_err(describe_failure("read staged pages"))?;
             start_control()?.install_pages(device, &pages, &data)?;
         }
+        Command::OpenInstallTarget => {
+            let [missing_pages, _] = start_control()?.get_missing_pages().pages;
+            let target = store.inspect_storage(|storage| {
+                let mapping = storage.get_install_mapping()?;
+                Some((mapping.share_address(), mapping.userfaultfd.as_fd().try_clone_to_owned()))
+            });
+            if let Some((address, descriptor)) = target {
+                let descriptors =
+                    vec![descriptor.map_err(describe_failure("share the VM's memory"))?];
+                let message = Reply::InstallTarget { address, missing_pages };
+                return Ok(Frame { message, payload: Bytes::new(), descriptors });
+            }
+        }
+        Command::ConfirmInstall { address, pages } => {
+            if !start_control()?.confirm_install(address, &pages)? {
+                return Ok(Frame::new(Reply::InstallTargetRevoked, Bytes::new()));
+            }
+        }
         Command::GetMissingPages => {
             let MissingPages { pages, source } = start_control()?.get_missing_pages();
             return Ok(Frame::new(Reply::MissingPages(pages), source));

@@ -10,11 +10,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
 use sandplane_page_store::{Area, LOST_PAGE, Storage};
-use sandplane_vm::{Device, Geometry};
+use sandplane_vm::{Device, Geometry, RoaringBitmap};
 
 use super::exit_vm_process;
 use super::overflow::{Overflow, OverflowLimits};
 use crate::directory::VmDirectory;
+use crate::install_mapping::{InstallMapping, install_run};
 use crate::page_file::{PageFile, PageFileError};
 use crate::shared_page::SharedPage;
 
@@ -58,7 +59,11 @@ impl FileStorage {
         let create_file = |area: Area| {
             let (device, length) = (area.device(), geometry.device_bytes(area.device()));
             if device == Device::Memory && memory_backing == MemoryBacking::Anonymous {
-                return PageFile::create_in_memory(length);
+                let mut file = PageFile::create_in_memory(length)?;
+                if area == Area::Live(device) {
+                    file.mapping = InstallMapping::create(&file.data).ok();
+                }
+                return Ok(file);
             }
             let file = match area {
                 Area::Live(_) => options.open(directory.get_device_path(device))?,
@@ -89,6 +94,10 @@ impl FileStorage {
     /// Returns whether a read of redundant pages has failed since the previous call.
     pub fn take_read_failure(&self) -> bool {
         self.has_failed_read.swap(false, SeqCst)
+    }
+
+    pub(super) fn get_install_mapping(&self) -> Option<&InstallMapping> {
+        self.files[Area::Live(Device::Memory).index()].mapping.as_ref()
     }
 
     /// Returns whether the memory file or the disk file lacks a page that was written.
@@ -148,6 +157,25 @@ impl Storage for FileStorage {
         self.overflows[area.index()] = Overflow::default();
         let result = self.files[area.index()].clear(length);
         self.exit_if_lost(area, result)
+    }
+
+    fn install_at(&mut self, device: Device, offset: u64, data: &[u8]) -> io::Result<usize> {
+        match &self.files[Area::Live(device).index()].mapping {
+            Some(mapping) => install_run(&mapping.userfaultfd, mapping.address + offset, data)
+                .map(|()| data.len()),
+            None => self.write_at(Area::Live(device), offset, data),
+        }
+    }
+
+    fn confirm_install(&mut self, target: u64, pages: &RoaringBitmap) -> bool {
+        let mapping = self.files[Area::Live(Device::Memory).index()].mapping.as_mut();
+        let mapping = mapping.filter(|mapping| mapping.address == target);
+        mapping.map(|mapping| mapping.add_allocated_pages(pages)).is_some()
+    }
+
+    fn discard_missing_pages(&mut self, device: Device, pages: &RoaringBitmap) -> io::Result<()> {
+        let file = &mut self.files[Area::Live(device).index()];
+        file.mapping.as_mut().map_or(Ok(()), |mapping| mapping.discard_pages(&file.data, pages))
     }
 
     fn record_change(&mut self) {

@@ -99,25 +99,26 @@ async fn capture_of_an_unchanged_vm_survives_its_crash<M: Machine>() {
 async fn failed_write_changes_nothing<M: Machine>() {
     let (machine, _driver, vm) = start_machine::<M>().await;
     let expected = [vec![1; 16 * PAGE], vec![0; 16 * PAGE]].concat();
-    call(&*vm, "PUT", "/memory?offset=0", vec![1; 16 * PAGE]).await.unwrap();
+    call(&*vm, "PUT", "/disk?offset=0", vec![1; 16 * PAGE]).await.unwrap();
     drop(capture(&*vm, 1, None).await);
     let assert_write_fails = async || {
-        let write = create_request("PUT", "/memory?offset=100", vec![2; 30 * PAGE]);
+        let write = create_request("PUT", "/disk?offset=100", vec![2; 30 * PAGE]);
         let (status, body) = send(&*vm, write).await.unwrap();
         assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
         assert!(String::from_utf8_lossy(&body).contains("storage failed"), "{body:?}");
-        assert!(read_memory(&*vm, 32 * PAGE).await == expected);
+        assert!(call(&*vm, "GET", "/disk?offset=0&length=131072", ()).await.unwrap() == expected);
     };
     machine.set_disk_full(&create_key(1), true);
     assert_write_fails().await;
-    assert_eq!(summarize(&*capture(&*vm, 2, Some(1)).await), (true, vec![]));
+    let info = capture(&*vm, 2, Some(1)).await.info().clone();
+    assert_eq!((info.is_incremental, info.pages), (true, Default::default()));
     let open = capture(&*vm, 3, None).await;
     assert_write_fails().await;
 
     machine.set_disk_full(&create_key(1), false);
-    fill_memory_page(&*vm, 0, 3).await;
+    call(&*vm, "PUT", "/disk?offset=0", vec![3; PAGE]).await.unwrap();
     assert_eq!(get_write_sequence(&*vm).await, Ok(2));
-    assert!(read_captured(&*open, Device::Memory).await.unwrap() == expected[..16 * PAGE]);
+    assert!(read_captured(&*open, Device::Disk).await.unwrap() == expected[..16 * PAGE]);
 }
 
 /// Memory and disk.

@@ -18,6 +18,10 @@ test_both_drivers!(
     blocked_vm_can_be_frozen_and_captured,
     restarted_agent_continues_loading,
     failed_install_leaves_pages_missing,
+    failed_write_leaves_a_page_missing,
+    install_ignores_a_page_that_was_never_missing,
+    restore_that_starts_over_keeps_no_earlier_install,
+    writes_win_against_concurrent_installs,
     exit_ends_the_wait_for_a_fault,
     capture_survives_an_install_and_a_crash,
     concurrent_large_installs_write_each_page_at_its_index,
@@ -38,12 +42,18 @@ fn create_fault(page: u32) -> PageFault {
 async fn start_lazy_vm<M: Machine, const N: usize>(
     pages: [u32; N],
 ) -> (M, Arc<dyn VmDriver>, Arc<dyn Vm>, Arc<dyn Pager>) {
+    start_vm_with_missing_pages(create_memory_set(pages)).await
+}
+
+async fn start_vm_with_missing_pages<M: Machine>(
+    pages: PageSets,
+) -> (M, Arc<dyn VmDriver>, Arc<dyn Vm>, Arc<dyn Pager>) {
     let machine = M::default();
     let driver = machine.open_driver().await;
     grant_lease(&*driver, PERIOD);
     let vm = driver.create_vm(&create_key(1), SMALL.into()).await.unwrap();
     let pager = vm.get_pager().unwrap();
-    let missing = MissingPages { pages: create_memory_set(pages), source: SOURCE };
+    let missing = MissingPages { pages, source: SOURCE };
     pager.mark_missing(missing).await.unwrap();
     vm.finish_restore(Bytes::new(), Some(create_snapshot_id(1))).await.unwrap();
     vm.run(PERIOD).await.unwrap();
@@ -146,16 +156,83 @@ async fn restarted_agent_continues_loading<M: Machine>() {
 }
 
 async fn failed_install_leaves_pages_missing<M: Machine>() {
-    let (machine, _driver, vm, pager) = start_lazy_vm::<M, 2>([20, 21]).await;
+    let missing_pages: PageSets = [[20, 21].into(), [20, 21].into()];
+    let (machine, _driver, vm, pager) =
+        start_vm_with_missing_pages::<M>(missing_pages.clone()).await;
     assert_failed(install(&*pager, [20, 256]).await, "page 256 is outside");
     let truncated = pager.install_pages(Device::Memory, &[20].into(), vec![1].into()).await;
     assert_failed(truncated, "data has 1 bytes");
+    let install_disk =
+        || pager.install_pages(Device::Disk, &missing_pages[1], create_pages([20, 21]).into());
     machine.set_disk_full(&create_key(1), true);
-    assert_failed(install(&*pager, [20, 21]).await, "cannot install pages");
+    assert_failed(install_disk().await, "cannot install pages");
     machine.set_disk_full(&create_key(1), false);
-    assert_eq!(pager.get_missing_pages().await.unwrap().pages, create_memory_set([20, 21]));
-    install(&*pager, [20, 21]).await.unwrap();
+    assert_eq!(pager.get_missing_pages().await.unwrap().pages, missing_pages);
+    tokio::try_join!(install(&*pager, [20, 21]), install_disk()).unwrap();
     assert!(read_memory(&*vm, 22 * PAGE).await[20 * PAGE..] == create_pages([20, 21]));
+    let disk = call(&*vm, "GET", "/disk?offset=81920&length=8192", ()).await.unwrap();
+    assert!(disk == create_pages([20, 21]));
+}
+
+/// The write fails beyond the first 64 KiB, or at the first page that needs space.
+async fn failed_write_leaves_a_page_missing<M: Machine>() {
+    let (machine, _driver, vm, pager) = start_lazy_vm::<M, 3>([14, 15, 17]).await;
+    install(&*pager, [14, 17]).await.unwrap();
+    machine.set_disk_full(&create_key(1), true);
+    let write = create_request("PUT", "/memory?offset=57344", vec![9; 4 * PAGE]);
+    assert_eq!(send(&*vm, write).await.unwrap().0, 503);
+    machine.set_disk_full(&create_key(1), false);
+    assert_eq!(pager.get_missing_pages().await.unwrap().pages, create_memory_set([15]));
+    install(&*pager, [15]).await.unwrap();
+    assert!(read_memory(&*vm, 18 * PAGE).await[14 * PAGE..] == create_pages([14, 15, 0, 17]));
+}
+
+async fn install_ignores_a_page_that_was_never_missing<M: Machine>() {
+    let (_machine, _driver, vm, pager) = start_lazy_vm::<M, 1>([2]).await;
+    install(&*pager, [1, 2, 3]).await.unwrap();
+    assert!(read_memory(&*vm, 4 * PAGE).await == create_pages([0, 0, 2, 0]));
+}
+
+/// An earlier agent's install is refused, or changes no page, although its VM has not run.
+async fn restore_that_starts_over_keeps_no_earlier_install<M: Machine>() {
+    let machine = M::default();
+    let start_restore = async |pages| {
+        let driver = machine.open_driver().await;
+        let vm = driver.create_vm(&create_key(1), SMALL.into()).await.unwrap();
+        let pager = vm.get_pager().unwrap();
+        pager.mark_missing(MissingPages { pages, source: SOURCE }).await.unwrap();
+        (driver, vm, pager)
+    };
+    let install_old = async |pager: &dyn Pager, pages: RoaringBitmap| {
+        pager
+            .install_pages(Device::Memory, &pages, vec![9; pages.len() as usize * PAGE].into())
+            .await
+    };
+    let (_old_driver, _, old_pager) = start_restore(create_memory_set([1, 2, 3])).await;
+    install_old(&*old_pager, [1].into()).await.unwrap();
+    let (driver, vm, pager) = start_restore(create_memory_set([1, 2])).await;
+    assert_failed(install_old(&*old_pager, [2, 3].into()).await, "a later driver instance");
+    install(&*pager, [1, 2]).await.unwrap();
+    grant_lease(&*driver, PERIOD);
+    vm.finish_restore(Bytes::new(), None).await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    assert!(read_memory(&*vm, 4 * PAGE).await == create_pages([0, 1, 2, 0]));
+}
+
+async fn writes_win_against_concurrent_installs<M: Machine>() {
+    let pages: [u32; 256] = std::array::from_fn(|index| index as u32);
+    for _ in 0..10 {
+        let (_machine, _driver, vm, pager) = start_lazy_vm::<M, 256>(pages).await;
+        let write = |page| fill_memory_page(&*vm, page, 0xff);
+        let writes = futures::future::join_all((1..256).step_by(2).map(write));
+        let late_install = async {
+            fill_memory_page(&*vm, 255, 0xff).await;
+            install(&*pager, pages).await.unwrap();
+        };
+        tokio::join!(writes, late_install);
+        let expected = pages.map(|page| if page % 2 == 1 { 0xff } else { page as u8 });
+        assert!(read_memory(&*vm, 256 * PAGE).await == create_pages(expected));
+    }
 }
 
 async fn concurrent_large_installs_write_each_page_at_its_index<M: Machine>() {
