@@ -257,8 +257,10 @@ class SdkTest(unittest.TestCase):
         self.assertEqual(result.stdout, "hello user\n")
 
     def test_lifecycle_options(self) -> None:
-        with self.assertRaisesRegex(SandboxException, "never kills"):
-            Sandbox.create(lifecycle={"on_timeout": "kill"}, request_timeout=TIMEOUT)
+        with self.assertRaisesRegex(SandboxException, "retention"):
+            Sandbox.create(
+                lifecycle={"on_timeout": "pause", "paused_retention": 0}, request_timeout=TIMEOUT
+            )
         cpu_count = int(run_command(self.sandbox, "nproc"))
         sandbox = Sandbox.create(
             cpu_count=cpu_count,
@@ -288,6 +290,24 @@ class SdkTest(unittest.TestCase):
             )
             self.assertEqual(response.status_code, expected_status, response.text)
 
+    def test_sandboxes_expire_only_on_request(self) -> None:
+        def is_deleted(sandbox: Sandbox) -> bool:
+            with suppress(SandboxNotFoundException):
+                return not sandbox.get_info()
+            return True
+
+        killed = Sandbox.create(
+            timeout=1, lifecycle={"on_timeout": "kill"}, request_timeout=TIMEOUT
+        )
+        self.sandbox.set_paused_retention(LONG_IDLE_TIMEOUT)
+        self.sandbox.set_timeout(0)
+        wait_until(
+            "the retention starts", lambda: self.sandbox.get_info().paused_expires_at is not None
+        )
+        wait_until("the timeout kills", lambda: is_deleted(killed))
+        self.sandbox.set_paused_retention(1)
+        wait_until("the retention ends", lambda: is_deleted(self.sandbox))
+
     def test_lifecycle(self) -> None:
         sandbox = self.sandbox
         sandbox.set_timeout(1)
@@ -298,7 +318,9 @@ class SdkTest(unittest.TestCase):
         self.assertEqual([info.sandbox_id for info in listed], [sandbox.sandbox_id])
         sandbox.set_timeout(LONG_IDLE_TIMEOUT)
         self.assertEqual(run_command(sandbox, "echo $GREETING"), "hello")
-        self.assertRaisesRegex(SandboxException, "does not support", sandbox.create_snapshot)
+        self.assertRaisesRegex(
+            SandboxException, "does not support", sandbox.create_snapshot, mode="filesystem"
+        )
         self.assertEqual([sandbox.kill(), sandbox.kill()], [True, False])
         self.assertRaises(SandboxNotFoundException, sandbox.connect)
         self.assertRaisesRegex(Exception, "was not found", sandbox.files.exists, "project")

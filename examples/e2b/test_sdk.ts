@@ -6,7 +6,7 @@ import { Sandbox } from "e2b";
 
 const OPTIONS = { timeoutMs: 3_600_000, requestTimeoutMs: 900_000 };
 
-await assert.rejects(Sandbox.create({ ...OPTIONS, lifecycle: { onTimeout: "kill" } }), /never kills/);
+await assert.rejects(Sandbox.create({ ...OPTIONS, metadata: { "e2b.a": "b" } }), /reserved/);
 
 const sandbox = await Sandbox.create(OPTIONS);
 const createEntries = (names: string[]) => names.map((name) => ({ path: `d/${name}`, data: name }));

@@ -18,6 +18,7 @@ use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::collection::GetCollectionProgress;
+use crate::controllers::expiry::GetWallTime;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::joint_restart::GetComparisonStage;
@@ -95,6 +96,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
         .route(GetComparisonStage::PATH, post(answer_query::<GetComparisonStage>))
         .route(GetSupportedRules::PATH, post(answer_query::<GetSupportedRules>))
+        .route(GetWallTime::PATH, post(answer_query::<GetWallTime>))
         .route(GetStatus::PATH, post(answer_query::<GetStatus>))
         .route(GetStoreAddress::PATH, post(answer_query::<GetStoreAddress>))
         .route(GetStreamStates::PATH, post(answer_query::<GetStreamStates>))

@@ -97,6 +97,7 @@ pub fn create_router(
         .route("/v2/sandboxes/{id}/logs", get(logs::list_logs))
         .route("/sandboxes/{id}/metrics", get(metrics::list_metrics))
         .route("/sandboxes/{id}/network", put(network::update_network))
+        .route("/sandboxes/{id}/paused-retention", put(lifecycle::set_retention))
         .route("/sandboxes/{id}/timeout", post(lifecycle::set_timeout))
         .route_layer(from_fn_with_state(adapter.clone(), credentials::require_api_key))
         .route("/healthz", get("ok\n"))

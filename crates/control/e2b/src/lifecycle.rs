@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use sandplane_guest_agent::InitRequest;
 use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
+use sandplane_protocol::api::{CreateSession, Expiry, ResumeSession, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
 use sandplane_runtime::Body;
 use serde::de::DeserializeOwned;
@@ -18,7 +18,9 @@ use serde_json::Value;
 use crate::Adapter;
 use crate::error::E2bError;
 use crate::idempotency::CreateIdentity;
-use crate::options::{ConnectOptions, CreateOptions, PauseOptions, Timeout, TimeoutOptions};
+use crate::options::{
+    ConnectOptions, CreateOptions, PauseOptions, RetentionOptions, Timeout, TimeoutOptions,
+};
 use crate::sandbox::{
     MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY,
     SandboxState, get_cpu_count, get_state, is_revivable, reject_rollback, require_complete,
@@ -121,7 +123,30 @@ pub(crate) async fn set_timeout(
 ) -> Result<StatusCode, E2bError> {
     let options: TimeoutOptions = read_options(body).await?;
     let session = require_complete(adapter.find_session(&parse_id(&id)?).await?)?;
-    adapter.update_timeout(&session.id, |_| Some(options.timeout.0)).await?;
+    if options.timeout > 0 {
+        let timeout = Timeout::try_from(options.timeout);
+        let Timeout(seconds) =
+            timeout.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+        adapter.update_timeout(&session.id, |_| Some(seconds)).await?;
+    } else if get_state(&session) != Some(SandboxState::Running) {
+        require_live(session)?;
+    } else if session.expiry.delete_on_timeout {
+        return kill_sandbox(State(adapter), Path(id)).await;
+    } else {
+        adapter.client.evict_session(&session.id, session.epoch).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub(crate) async fn set_retention(
+    State(adapter): State<Arc<Adapter>>,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<StatusCode, E2bError> {
+    let options: RetentionOptions = read_options(body).await?;
+    let session = require_complete(adapter.find_live_session(&parse_id(&id)?).await?)?;
+    let expiry = Expiry { retention_seconds: options.paused_retention_seconds, ..session.expiry };
+    adapter.client.set_expiry(&session, expiry).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -191,6 +216,11 @@ impl Adapter {
         environment: &InitRequest,
     ) -> Result<Value, E2bError> {
         let (id, session) = (&identity.id, self.create_session(identity, options).await?);
+        let expiry = options.parse_expiry()?;
+        let is_expiry_unset =
+            session.expiry_generation == Default::default() && session.expiry != expiry;
+        let session =
+            if is_expiry_unset { self.client.set_expiry(&session, expiry).await? } else { session };
         // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
         if session.idle_timeout_seconds.is_none() {
             if session.state != SessionState::Active {

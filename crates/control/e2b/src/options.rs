@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::{NetworkPolicy, TaggedName, Timeouts};
+use sandplane_lifecycle::{ExpiryPolicy, NetworkPolicy, TaggedName, Timeouts};
 use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::Expiry;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -43,7 +44,14 @@ impl TryFrom<u64> for Timeout {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TimeoutOptions {
-    pub(crate) timeout: Timeout,
+    /// 0 ends the timeout at once.
+    pub(crate) timeout: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub(crate) struct RetentionOptions {
+    pub(crate) paused_retention_seconds: Option<u64>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -58,6 +66,7 @@ pub(crate) struct CreateOptions {
     pub(crate) env_vars: BTreeMap<String, String>,
     #[serde(rename = "memoryMB")]
     pub(crate) memory_mebibytes: Option<u32>,
+    paused_retention_seconds: Option<u64>,
     #[serde(default)]
     network: BTreeMap<String, Value>,
     #[serde(flatten)]
@@ -88,11 +97,7 @@ impl CreateOptions {
             return Err(ErrorCode::InvalidRequest.with_message(message).into());
         }
         check_options(&self.other, |name, value| match name {
-            "autoPause" => require_value(
-                value,
-                true,
-                "a timeout pauses a sandbox and never kills it; set on_timeout to pause",
-            ),
+            "autoPause" if value.is_boolean() => Ok(()),
             "autoPauseMemory" => require_value(value, true, MEMORY_REASON),
             "autoResume" => require_value(
                 value,
@@ -111,11 +116,21 @@ impl CreateOptions {
             _ if LIST_OPTIONS.contains(&name) => Ok(()),
             _ => Err(String::new()),
         })?;
+        self.parse_expiry()?;
         self.parse_network_policy().map(drop)
     }
 
     pub(crate) fn parse_network_policy(&self) -> Result<NetworkPolicy, E2bError> {
         parse_policy(&self.other, &self.network)
+    }
+
+    pub(crate) fn parse_expiry(&self) -> Result<Expiry, E2bError> {
+        let delete_on_timeout = self.other.get("autoPause") == Some(&Value::Bool(false));
+        let expiry = Expiry { delete_on_timeout, retention_seconds: self.paused_retention_seconds };
+        let result = ExpiryPolicy::from(expiry).validate();
+        Ok(result
+            .map(|()| expiry)
+            .map_err(|error| ErrorCode::InvalidRequest.with_message(error))?)
     }
 
     pub(crate) fn has_auto_resume(&self) -> bool {

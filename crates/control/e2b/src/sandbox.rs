@@ -187,8 +187,8 @@ impl Adapter {
             "state": state,
             "startedAt": get_start_time(session),
             "endAt": end_time,
-            "expiresAt": null,
-            "pausedRetentionSeconds": null,
+            "expiresAt": session.expires_at,
+            "pausedRetentionSeconds": session.expiry.retention_seconds,
             "cpuCount": cpu_count,
             "memoryMB": session.memory_bytes >> 20,
             "diskSizeMB": session.disk_bytes >> 20,
@@ -199,7 +199,7 @@ impl Adapter {
                 "denyOut": session.network.deny_out,
                 "allowPublicTraffic": session.metadata.contains_key(PUBLIC_PORTS_KEY),
             },
-            "lifecycle": { "onTimeout": "pause", "autoResume": has_auto_resume(session) },
+            "lifecycle": { "onTimeout": if session.expiry.delete_on_timeout { "kill" } else { "pause" }, "autoResume": has_auto_resume(session) },
         })
     }
 

@@ -8,8 +8,8 @@ use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetIdleTimeout,
-    SetMaxUnsavedAge, Template, TemplateList,
+    Expiry, Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetExpiry,
+    SetIdleTimeout, SetMaxUnsavedAge, Template, TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
@@ -173,6 +173,18 @@ impl Client {
             Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
             result => result,
         }
+    }
+
+    /// Replaces the conditions under which `session` is deleted. Fails with `stale_epoch` if they have
+    /// changed since it was read.
+    pub async fn set_expiry(
+        &self,
+        session: &Session,
+        expiry: Expiry,
+    ) -> Result<Session, ClientError> {
+        let request = SetExpiry { expiry, generation: Some(session.expiry_generation) };
+        self.post_json(format!("/v1/sessions/{}/expiry", session.id), &request, Latency::Store)
+            .await
     }
 
     /// Deletes a session, at `epoch` if one is given. Returns once its VM can no longer answer.

@@ -31,6 +31,7 @@ mod vm;
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
 pub use cluster::placement::{AttemptOutcome, Candidate, MAX_PLACEMENT_COUNT, RestoreAttempt};
+pub use cluster::session::expiry::{ExpiryObservation, ExpiryPolicy};
 pub use cluster::session::network::SessionNetwork;
 pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_lifecycle::{
-    ClusterId, DeadReason, Epoch, Generation, HostHealth, HostId, HostState, Incarnation,
-    Integrity, NetworkPolicy, SessionId, SessionState, SnapshotName, SnapshotOrigin, SnapshotRef,
-    TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
+    ClusterId, DeadReason, Epoch, ExpiryPolicy, Generation, HostHealth, HostId, HostState,
+    Incarnation, Integrity, NetworkPolicy, SessionId, SessionState, SnapshotName, SnapshotOrigin,
+    SnapshotRef, TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -83,6 +83,16 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub max_unsaved_age_generation: Generation,
+    /// When it is deleted without a request.
+    #[serde(default)]
+    pub expiry: Expiry,
+    /// Rises with every change of `expiry`.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub expiry_generation: Generation,
+    /// The end of its retention, in RFC 3339 format. Set within a second after it has become idle.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<jiff::Timestamp>,
     /// What the guest may reach.
     #[schema(value_type = NetworkPolicySchema)]
     #[serde(default)]
@@ -209,6 +219,42 @@ pub struct SetMaxUnsavedAge {
     /// At most 365 days, or 0 for no bound. Default: the hosts' `--max-unsaved-age`.
     pub seconds: Option<u64>,
     /// The session's `max_unsaved_age_generation`, which makes a late duplicate of the request void.
+    /// Default: its value when the request arrives.
+    #[schema(value_type = Option<u64>)]
+    pub generation: Option<Generation>,
+}
+
+/// The conditions under which an idle session is deleted. By default it never is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expiry {
+    /// Whether it is deleted once its idle timeout has evicted it.
+    pub delete_on_timeout: bool,
+    /// It is deleted once it has been idle for this long: from 1 s to 365 days.
+    pub retention_seconds: Option<u64>,
+}
+
+impl From<Expiry> for ExpiryPolicy {
+    fn from(expiry: Expiry) -> Self {
+        let retention = expiry.retention_seconds.map(std::time::Duration::from_secs);
+        Self { deletes_on_timeout: expiry.delete_on_timeout, retention }
+    }
+}
+
+impl From<ExpiryPolicy> for Expiry {
+    fn from(policy: ExpiryPolicy) -> Self {
+        let retention_seconds = policy.retention.map(|retention| retention.as_secs());
+        Self { delete_on_timeout: policy.deletes_on_timeout, retention_seconds }
+    }
+}
+
+/// Body of `POST /v1/sessions/{id}/expiry`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetExpiry {
+    /// Replaces both conditions.
+    pub expiry: Expiry,
+    /// The session's `expiry_generation`, which makes a late duplicate of the request void.
     /// Default: its value when the request arrives.
     #[schema(value_type = Option<u64>)]
     pub generation: Option<Generation>,

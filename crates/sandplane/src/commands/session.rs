@@ -13,7 +13,9 @@ use sandplane_lifecycle::{
     Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, SnapshotName, TaggedName,
 };
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::{CreateSession, ListSessions, ResumeSession, Session, SessionList};
+use sandplane_protocol::api::{
+    CreateSession, Expiry, ListSessions, ResumeSession, Session, SessionList,
+};
 use sandplane_protocol::guest::MAX_TRANSFER_BYTES;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
@@ -63,6 +65,17 @@ enum SessionCommand {
         max_unsaved_age: Option<u64>,
         #[command(flatten)]
         network: PolicyArguments,
+    },
+    /// Replace the conditions under which an idle session is deleted; without flags, it never is
+    SetExpiry {
+        /// The session
+        id: SessionId,
+        /// Delete it once its idle timeout has evicted it
+        #[arg(long)]
+        delete_on_timeout: bool,
+        /// Delete it once it has been idle for this long
+        #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
+        retention: Option<u64>,
     },
     /// Replace what a session's guest may reach; without flags, every public address
     SetNetwork {
@@ -247,6 +260,10 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             };
             let result = client.create_session(&request).await;
             result.with_context(|| format!("cannot create session {}", request.id))?
+        }
+        SessionCommand::SetExpiry { id, delete_on_timeout, retention } => {
+            let expiry = Expiry { delete_on_timeout, retention_seconds: retention };
+            client.set_expiry(&client.get_session(&id).await?, expiry).await?
         }
         SessionCommand::SetNetwork { id, network } => {
             client.set_network_policy(&id, &network.into_policy()?).await?

@@ -119,6 +119,11 @@ pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Sessio
         idle_timeout_version: session.idle_timeout_version(),
         max_unsaved_age_seconds: session.max_unsaved_age().map(|age| age.as_secs()),
         max_unsaved_age_generation: session.max_unsaved_age_generation(),
+        expiry: session.expiry_policy().into(),
+        expiry_generation: session.expiry_generation(),
+        expires_at: session
+            .get_retention_end()
+            .and_then(|time| jiff::Timestamp::from_millisecond(time).ok()),
         network: session.network().get_policy().clone(),
         network_generation: session.network().generation,
         metadata: spec.metadata.clone(),

@@ -46,7 +46,7 @@ use crate::node::Node;
         sessions::create_session, sessions::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
-        network::set_network_policy,
+        network::set_network_policy, sessions::set_expiry,
         verification::verify_session,
         verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
@@ -77,6 +77,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
+        .route("/v1/sessions/{id}/expiry", post(sessions::set_expiry))
         .route("/v1/sessions/{id}/network", put(network::set_network_policy))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
         .route("/v1/sessions/{id}/fork", post(forks::fork_session))

@@ -275,6 +275,23 @@ pub(super) async fn set_max_unsaved_age(
     update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }
 
+/// Replace the conditions under which an idle session is deleted. Restarts a retention. Does not resume it.
+#[utoipa::path(
+    post, path = "/v1/sessions/{id}/expiry", params(("id" = String, Path)), request_body = api::SetExpiry,
+    responses((status = 200, description = "The session", body = api::Session), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn set_expiry(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<SessionId>>,
+    JsonBody(request): JsonBody<api::SetExpiry>,
+) -> Result<Json<api::Session>, ApiError> {
+    let (session, policy) = (id.clone(), request.expiry.into());
+    let create_command =
+        |generation| SessionCommand::UpdateExpiryPolicy { session, generation, policy };
+    let get_generation = Session::expiry_generation;
+    update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
+}
+
 /// Commits the update of a setting at `expected_generation`, or else at its current generation.
 async fn update_setting(
     node: &Node,

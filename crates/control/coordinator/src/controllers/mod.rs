@@ -5,6 +5,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod collection;
+pub(crate) mod expiry;
 pub(crate) mod leases;
 pub(crate) mod placement;
 pub(crate) mod recovery;

@@ -112,6 +112,7 @@ impl ClusterState {
             deleted_count: _,
             rollback_required_count: _,
             pending_verifications: _,
+            expiring_sessions: _,
             shared_specs: _,
             epoch_alarm_count: _,
             hidden_sessions: _,

@@ -83,6 +83,8 @@ pub struct ClusterState {
     /// The records that clients cannot see.
     hidden_sessions: OrdSet<SessionId>,
     pending_verifications: OrdSet<VerificationKey>,
+    /// The keys of [`Session::get_expiry_key`].
+    expiring_sessions: OrdSet<(i64, SessionId)>,
     shared_specs: SharedSpecs,
     /// The healthy hosts that accept VMs.
     available_hosts: AvailableHosts,

@@ -189,6 +189,10 @@ impl ClusterState {
             self.pending_verifications.remove(&key);
         }
         self.pending_verifications.extend(session.get_verification_key());
+        if let Some(key) = previous.and_then(Session::get_expiry_key) {
+            self.expiring_sessions.remove(&key);
+        }
+        self.expiring_sessions.extend(session.get_expiry_key());
         self.epoch_alarm_count += u64::from(session.has_epoch_alarm());
         self.epoch_alarm_count -= u64::from(previous.is_some_and(Session::has_epoch_alarm));
     }

@@ -4,6 +4,7 @@ mod bad_input;
 mod catalog;
 mod checkpoints;
 mod encoding;
+mod expiry;
 mod fixture;
 mod hosts;
 mod idempotency;

@@ -76,7 +76,7 @@ impl Fixture {
     }
 
     /// Recovers with a store whose newest snapshot of session `s` is by VM `snapshot_vm`.
-    fn recover(&mut self, snapshot_vm: Option<u64>) {
+    pub(crate) fn recover(&mut self, snapshot_vm: Option<u64>) {
         let manifest = snapshot_vm.map(|vm| SearchResult::Manifest(create_manifest(vm).into()));
         let has_record = self.state.get_session(&get_session_id()).is_some();
         self.recover_with(manifest.or(has_record.then_some(SearchResult::NoManifest)));

@@ -25,6 +25,7 @@ impl Command {
                 | SessionCommand::Evict(..)
                 | SessionCommand::ForceDrainEviction(..)
                 | SessionCommand::Checkpoint(..)
+                | SessionCommand::StartRetention(_)
                 | SessionCommand::UpdateIdleTimeout { .. },
             )
             | Self::Host(
@@ -52,7 +53,10 @@ impl Command {
                 | HostCommand::ClaimDrain(..)
                 | HostCommand::ConfirmLost(..),
             ) => (true, false),
-            Self::Session(SessionCommand::UpdateMaxUnsavedAge { .. }) => (true, false),
+            Self::Session(
+                SessionCommand::UpdateMaxUnsavedAge { .. }
+                | SessionCommand::UpdateExpiryPolicy { .. },
+            ) => (true, false),
             // A VM may follow a policy that a recovery then loses, unless a client was told so.
             Self::Session(SessionCommand::UpdateNetworkPolicy { .. }) => (true, false),
             // The reply to a create waits for its VM, and that to a fork once it has started the restores.

@@ -46,7 +46,7 @@ impl ClusterState {
         let sessions = std::mem::take(&mut self.sessions);
         (self.sessions_by_state, self.idle_count, self.deleted_count, self.epoch_alarm_count) =
             Default::default();
-        self.rollback_required_count = 0;
+        (self.rollback_required_count, self.expiring_sessions) = Default::default();
         (self.pending_verifications, self.template_hosts, self.hidden_sessions) =
             Default::default();
         for session in sessions.list_after(None) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 
+use super::expiry::{ExpiryObservation, ExpiryPolicy};
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
@@ -107,6 +108,25 @@ pub enum SessionCommand {
         #[tag(3)]
         policy: NetworkPolicy,
     },
+    /// Replaces the conditions under which a session is deleted without a request.
+    #[tag(21)]
+    UpdateExpiryPolicy {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its policy.
+        #[tag(2)]
+        generation: Generation,
+        /// The new policy.
+        #[tag(3)]
+        policy: ExpiryPolicy,
+    },
+    /// Starts the retention of an idle session.
+    #[tag(22)]
+    StartRetention(ExpiryObservation),
+    /// Deletes an idle session whose time has come.
+    #[tag(23)]
+    Expire(ExpiryObservation),
 }
 
 impl SessionCommand {
@@ -129,6 +149,11 @@ impl SessionCommand {
             Self::UpdateNetworkPolicy { session, generation, policy } => {
                 transaction.set_network_policy(&session, generation, policy)
             }
+            Self::UpdateExpiryPolicy { session, generation, policy } => {
+                transaction.update_expiry_policy(&session, generation, policy)
+            }
+            Self::StartRetention(observation) => transaction.start_retention(observation),
+            Self::Expire(observation) => transaction.expire_session(observation),
             Self::Delete(id, epoch) => transaction.delete(&id, epoch),
             Self::ApproveCollection { session, epoch, saved } => {
                 transaction.state.approve_collection(&session, epoch, saved)
@@ -170,7 +195,7 @@ impl SubjectCommand for SessionCommand {
             Self::Evict(..) => EventCause::Evict,
             Self::ForceDrainEviction(..) => EventCause::Drain,
             Self::Checkpoint(..) => EventCause::Checkpoint,
-            Self::Delete(..) => EventCause::Delete,
+            Self::Delete(..) | Self::Expire(_) => EventCause::Delete,
             Self::ApproveCollection { .. } => EventCause::Collection,
             _ => EventCause::Other,
         }

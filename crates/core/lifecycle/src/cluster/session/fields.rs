@@ -6,6 +6,7 @@ use std::time::Duration;
 use sandplane_encoding::Numbered;
 
 use super::drain::DeferredDrain;
+use super::expiry::SessionExpiry;
 use super::network::SessionNetwork;
 use crate::cluster::{archive, catalog, integrity, placement, recovery};
 use crate::{CallId, ExitReason, Generation, Incarnation, Session};
@@ -45,6 +46,8 @@ pub(crate) struct SessionExtension {
     pub(crate) max_unsaved_age_generation: Generation,
     #[tag(20)]
     pub(crate) network: SessionNetwork,
+    #[tag(21)]
+    pub(crate) expiry: SessionExpiry,
     #[tag(30)]
     pub(crate) catalog: catalog::SessionFields,
 }

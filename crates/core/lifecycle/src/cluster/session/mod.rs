@@ -14,6 +14,7 @@
 
 pub(crate) mod command;
 pub(crate) mod drain;
+pub(crate) mod expiry;
 pub(crate) mod fields;
 pub(crate) mod history;
 pub(crate) mod network;

@@ -320,7 +320,7 @@ impl Transaction<'_> {
         if let Some(saved) = session.saved.as_mut().filter(|_| is_repeated) {
             Arc::make_mut(saved).covered_index = covered_index;
             if is_final {
-                session.retire_activated_vm();
+                session.complete_eviction();
             }
             return;
         }
@@ -339,7 +339,7 @@ impl Transaction<'_> {
             session.request_verification(self.index());
         }
         if is_final {
-            session.retire_activated_vm();
+            session.complete_eviction();
         }
     }
 }
