@@ -65,6 +65,12 @@ silence of every host that saw a later command. A recovery never skips a segment
 | `unbound_vm_can_run` during a recovery | Suspended for a session without consent while the former leases last, since a host that was given up may still run its latest VM |
 | A damaged hint blocks no resume | `base_continues_an_archive_whose_last_segments_are_damaged` |
 
+## The importer and the catalog
+
+With forks enabled, 12 of the import sweep's first 60 seeds failed, nearly all because a fork without a snapshot of its own, or a named snapshot, exists only in the log. In one, such a fork's
+VM was destroyed with unsaved writes; that was not analysed. Later runs also showed a fork recovered under its template's first name. The importer is for releases without
+a catalog and for a damaged archive, so its sweep has no forks, and `docs/recovery.md` states the loss.
+
 ## Switches
 
 `--restore-without-archive` and `--former-replicas-stopped` are off by default: a wrong bucket also has no archive, and only

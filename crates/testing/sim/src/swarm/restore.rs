@@ -85,6 +85,7 @@ impl Plan {
                     .wait_until(world.now() + bound, || check_rollback_admission(cluster))
                     .await?;
                 save_all_vms(cluster, &operator, bound).await?;
+                undrain_hosts(&operator).await.map_err(|error| error.to_string())?;
                 family.audit(bound).await;
                 resume_recovered_sessions(cluster, &operator).await;
                 save_all_vms(cluster, &operator, bound).await
@@ -270,12 +271,17 @@ fn check_vms_destroyed(cluster: &Cluster) -> Result<(), String> {
     remaining.map_or(Ok(()), |vm| Err(format!("VM {} was neither saved nor retired", vm.key)))
 }
 
+/// Ends the drains of faults whose own undrain a recovery has refused.
+async fn undrain_hosts(client: &Client) -> Result<(), ClientError> {
+    for host in client.list_hosts().await? {
+        client.undrain_host(&host.id, host.generation).await.ok();
+    }
+    Ok(())
+}
+
 /// Resumes one session at a time, and then deletes it, which frees its host.
 async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
     let result = async {
-        for host in client.list_hosts().await? {
-            client.undrain_host(&host.id, host.generation).await.ok();
-        }
         for session in client.list_all_sessions(&Default::default()).await? {
             if session.dead_reason == Some(DeadReason::Deleted) {
                 continue;
