@@ -170,6 +170,21 @@ async fn vm_of_a_silent_host_stops_before_its_session_restarts_and_is_kept_until
 }
 
 #[tokio::test]
+async fn recovery_with_a_mistyped_cluster_id_costs_the_next_one_no_witness() {
+    let cluster = start_cluster().await;
+    let cluster_id = cluster.client.get_cluster().await.unwrap().id;
+    let mut sandbox = Sandbox::create(&cluster.client, "running").await;
+    replace_replicas(&cluster, "restore_cluster", "0123456789abcdef").await;
+    wait_until("the agents have outlived their leases", async || {
+        ["host-1", "host-2"].iter().all(|id| cluster.read_log(id).contains("lease expired"))
+    })
+    .await;
+    replace_replicas(&cluster, "restore_cluster", cluster_id.as_str()).await;
+    finish_recovery(&cluster, &["host-1", "host-2"]).await;
+    verify_current_session(&mut sandbox).await;
+}
+
+#[tokio::test]
 async fn rollback_of_all_replicas_is_recovered_without_an_operator() {
     let cluster =
         TestCluster::start_with(|it| (it.host_count, it.timeouts.lease_duration) = (1, 4 * SECOND))

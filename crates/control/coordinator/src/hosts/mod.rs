@@ -58,10 +58,11 @@ pub(crate) fn find_sender<'a>(
     state: &'a ClusterState,
     sender: &HostIdentity,
 ) -> Result<&'a Host, RequestFailure> {
+    // A recovery with a mistyped cluster id must not end the agents, which are the next one's witnesses.
+    check_host_admission(state)?;
     if state.id() != Some(&sender.cluster) {
         return Err(Fenced::OtherCluster.into());
     }
-    check_host_admission(state)?;
     if state.is_incarnation_before_restore(sender.incarnation) {
         return Err(Fenced::StateRestored.into());
     }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batches::Batch;
 use super::stream::OpenStream;
-use super::{check_log_loss, find_sender, propose_host_command};
+use super::{check_host_admission, check_log_loss, find_sender, propose_host_command};
 use crate::controllers::leases::Heartbeat;
 use crate::controllers::recovery::store_move::remove_foreign_snapshots;
 use crate::node::Node;
@@ -50,6 +50,7 @@ pub(super) async fn answer_request(
 ) -> Result<HostReply, RequestFailure> {
     // Also for a ping: the host must not compare this cluster's terms with those of its own.
     if node.read(|state| state.id().is_some_and(|id| *id != stream.identity.cluster)) {
+        node.read(check_host_admission)?;
         return Err(sandplane_protocol::node::Fenced::OtherCluster.into());
     }
     Ok(match request {
