@@ -35,6 +35,9 @@ The replay had only run in the simulator. Of 191 recovery and operator cases, th
 | `long_listing_blocks_rollback`, `leader_corrupt_reads_kill_sessions` | A replica was ready before its new store address was recorded, so a fast rolling restart looked like an unsealed move. | `/readyz` waits for the first check of a new address. |
 | `used_acceptance_confirms_former_bucket` | `fleet store open` blamed another cluster for a timeline that a peer had just opened. | It answers 503, and the repeated request succeeds. |
 
+Following `docs/recovery.md` by hand found one more. Replicas with a mistyped `--restore-cluster` told every agent that it belongs to another cluster.
+The agents exited, so the corrected recovery had no witness, and all four sessions needed consent. A recovering replica now answers 503 instead, and none does.
+
 Other failures were in the setups:
 
 - The upgrade tests had a `suspect_timeout` of one day, for which the replicas now wait for hosts at their former ports.
