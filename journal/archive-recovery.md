@@ -23,6 +23,8 @@ Only the last option was built; the others were rejected by reasoning.
   lived until a later field took the same lock. `gdb` showed it at once.
 - A second import of one backup chose the same timeline generation as the first, because the archive that showed the first was gone. With a
   lower nonce, hosts refused it for good. An import now also exceeds the markers in the bucket.
+- On a store whose listings have two keys a page, each search for the archive's end took 16 s, and a recovery made five (seed 55 of the restore sweep).
+  An opening and a base now check their predecessor's base instead, as other segments do.
 - Found by reading: a rollback searched the store for every unverified session, although a replay has all confirmed saves. An unconfirmed upload that lacks
   a pack could then replace the intact archived snapshot. Only sessions whose saves the recovery may lack are searched now.
 

@@ -37,8 +37,9 @@ pub struct NewSegment {
 pub struct UncheckedSegment {
     /// The stored segment, which another writer may have created.
     pub end: ArchiveEnd,
-    /// The predecessor, if the caller's segment only added commands to it.
     previous: Option<ArchiveEnd>,
+    /// Whether the caller's segment only added commands to `previous`.
+    needs_previous_base: bool,
 }
 
 /// Returns a segment of `timeline` that follows `previous` and changes nothing.
@@ -173,8 +174,8 @@ impl Archive {
             end = self.read_segment(sequence).await?.ok_or(ArchiveError::Conflict)?.0;
             check_chain(previous, &end)?;
         }
-        let previous = previous.copied().filter(|_| segment.header.kind == SegmentKind::Commands);
-        Ok(UncheckedSegment { end, previous })
+        let needs_previous_base = segment.header.kind == SegmentKind::Commands;
+        Ok(UncheckedSegment { end, previous: previous.copied(), needs_previous_base })
     }
 
     /// Fails with [`ArchiveError::Conflict`] if the key of `segment` was trimmed while its writer was
@@ -183,10 +184,11 @@ impl Archive {
         &self,
         segment: UncheckedSegment,
     ) -> Result<ArchiveEnd, ArchiveError> {
-        let UncheckedSegment { end, previous } = segment;
+        let UncheckedSegment { end, previous, needs_previous_base } = segment;
         let is_retained = match previous {
-            Some(previous) => self.has_base(&previous).await?,
-            None => self
+            Some(previous) if self.has_base(&previous).await? => true,
+            Some(_) if needs_previous_base => false,
+            _ => self
                 .find_end()
                 .await?
                 .is_some_and(|last| last.get_first_retained_sequence() <= end.position.sequence),
