@@ -8,6 +8,7 @@ of other sessions, `active` or `idle`, then get 429 from that replica. With the 
 **Cause.** `predict_wait` in `api/resume.rs` expects no wait for an `active` session, so these resumes reserve no slot before their
 commit. Once the waiters' table is full, each keeps its permit for up to 10 minutes.
 
-**Fix.** `predict_wait` counts an unconfirmed rollback as a restore.
+**Fix.** `predict_wait` counts an unconfirmed rollback as a restore. That line was deleted with the hints, and the case failed again, since
+the rollback now waits for the archived log. `predict_resume` counts every `active` session that does.
 
 **Test.** The case `load/unconfirmed_rollback_exhausts_resume_permits`.

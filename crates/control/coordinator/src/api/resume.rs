@@ -10,8 +10,8 @@ use axum::response::IntoResponse;
 use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
-    Accepted, Attempt, CallId, ClusterState, DeadReason, Refusal, ResumeFence, ResumeOptions,
-    ResumePlan, Session, SessionCommand, SessionId, SessionState,
+    Accepted, Attempt, CallId, ClusterState, DeadReason, LogIndex, Refusal, ResumeFence,
+    ResumeOptions, ResumePlan, Session, SessionCommand, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
@@ -136,8 +136,9 @@ async fn make_active(
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {
+        let archived_index = node.archive.get_index();
         let Prediction { fence, refusal: predicted_refusal, priority } =
-            node.read(|state| predict_resume(state, id, &request));
+            node.read(|state| predict_resume(state, id, &request, archived_index));
         let reservation = priority.map_or(Ok(()), |priority| reserve_wait(node, id, priority));
         let outcome = match (reservation, predicted_refusal) {
             (Err(error), _) => Err(error),
@@ -234,8 +235,13 @@ struct Prediction {
     priority: Option<Priority>,
 }
 
-fn predict_resume(state: &ClusterState, id: &SessionId, request: &ResumeRequest) -> Prediction {
-    use SessionState::{Idle, Resuming, Unreachable};
+fn predict_resume(
+    state: &ClusterState,
+    id: &SessionId,
+    request: &ResumeRequest,
+    archived_index: LogIndex,
+) -> Prediction {
+    use SessionState::{Active, Idle, Resuming, Unreachable};
     let session = state.get_session(id);
     let current_count = session.as_ref().map(|session| session.eviction_count());
     let eviction_count = request.eviction_count.or(current_count).unwrap_or_default();
@@ -253,6 +259,7 @@ fn predict_resume(state: &ClusterState, id: &SessionId, request: &ResumeRequest)
     let priority = match (&refusal, session.state()) {
         (Some(Refusal::AwaitingDrain), _) => Some(Priority::Upload),
         (None, Idle | Resuming | Unreachable) => Some(Priority::Restore),
+        (None, Active) if session.get_run_index() > archived_index => Some(Priority::Restore),
         _ => None,
     };
     Prediction { fence, refusal, priority }
