@@ -56,9 +56,9 @@ enum AcceleratorName {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum RestoreModeName {
-    /// Lazy if FUSE can be mounted, else eager
+    /// Lazy if QEMU can be given a userfaultfd, else eager
     Auto,
-    /// Run a VM while its pages load; needs /dev/fuse and CAP_SYS_ADMIN
+    /// Run a VM while its pages load; needs /dev/userfaultfd and ptrace
     Lazy,
     /// Load every page before a VM runs
     Eager,

@@ -10,6 +10,7 @@ use sandplane_vm::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::mapped::MEMORY;
 use crate::page_runs::{iterate_page_runs, iterate_subset_runs, read_page_runs};
 use crate::pages::{Pages, write_all};
 use crate::{Area, LOST_PAGE, Storage};
@@ -20,9 +21,13 @@ pub struct CaptureNumber(u64);
 
 pub(crate) struct OpenCapture {
     /// The pages that can be read, including the clean ones.
-    pages: PageSets,
+    pub(crate) pages: PageSets,
     /// The subset of `pages` whose captured contents are in [`Area::Preserved`].
-    preserved: PageSets,
+    pub(crate) preserved: PageSets,
+    /// The memory pages of `pages` that are not clean.
+    pub(crate) changed_memory: RoaringBitmap,
+    /// Pages of mapped memory that the guest has written before they were preserved.
+    pub(crate) overwritten: RoaringBitmap,
 }
 
 impl<S: Storage> Pages<S> {
@@ -35,15 +40,21 @@ impl<S: Storage> Pages<S> {
         let preserved = &capture.preserved[device as usize];
         let captured = capture.pages[device as usize].range(pages);
         let pages: RoaringBitmap = captured.filter(|&page| !preserved.contains(page)).collect();
-        for (offset, span) in iterate_page_runs(&pages, self.geometry.page_bytes) {
+        self.copy_aside(device, &pages)?;
+        if let Some(capture) = &mut self.open_capture {
+            capture.preserved[device as usize] |= pages;
+        }
+        Ok(())
+    }
+
+    /// Copies `pages` to [`Area::Preserved`].
+    pub(crate) fn copy_aside(&mut self, device: Device, pages: &RoaringBitmap) -> io::Result<()> {
+        for (offset, span) in iterate_page_runs(pages, self.geometry.page_bytes) {
             record_coverage("captured_page_overwritten");
             let mut data = vec![0; span.len()];
             self.read_live_area(device, offset, &mut data)?;
             write_all(&mut self.storage, Area::Preserved(device), offset, &data)
                 .map_err(|failure| failure.error)?;
-        }
-        if let Some(capture) = &mut self.open_capture {
-            capture.preserved[device as usize] |= pages;
         }
         Ok(())
     }
@@ -78,8 +89,12 @@ impl<S: Storage> Pages<S> {
             is_incremental,
             ..CaptureInfo::from_pages(self.geometry, pages)
         };
-        let capture =
-            OpenCapture { pages: info.compute_readable_pages(), preserved: PageSets::default() };
+        let capture = OpenCapture {
+            pages: info.compute_readable_pages(),
+            preserved: [std::mem::take(&mut self.mapped.precopied), RoaringBitmap::new()],
+            changed_memory: info.pages[MEMORY].clone(),
+            overwritten: RoaringBitmap::new(),
+        };
         self.open_capture = Some(Box::new(capture));
         Ok((self.latest_capture, info))
     }
@@ -98,21 +113,34 @@ impl<S: Storage> Pages<S> {
         }
     }
 
+    pub(crate) fn get_capture(
+        &mut self,
+        number: CaptureNumber,
+    ) -> Result<&mut OpenCapture, VmFailure> {
+        match &mut self.open_capture {
+            Some(capture) if number == self.latest_capture => Ok(capture),
+            _ => Err(VmFailure::CaptureEnded),
+        }
+    }
+
     pub(crate) fn read_capture(
-        &self,
+        &mut self,
         number: CaptureNumber,
         device: Device,
         pages: &RoaringBitmap,
     ) -> Result<Vec<u8>, VmError> {
-        let capture = match &self.open_capture {
-            Some(capture) if number == self.latest_capture => capture,
-            _ => return Err(VmFailure::CaptureEnded.into()),
-        };
+        let capture = self.get_capture(number)?;
         if let Some(page) = (pages - &capture.pages[device as usize]).min() {
             return Err(VmFailure::PageNotCaptured { page }.into());
         }
         let preserved = pages & &capture.preserved[device as usize];
         let data = self.read_captured_pages(device, pages, &preserved);
+        if device == Device::Memory {
+            self.collect_writes(&(pages - preserved));
+            if let Some(page) = (pages & &self.get_capture(number)?.overwritten).min() {
+                return Err(VmFailure::PageOverwritten { page }.into());
+            }
+        }
         data.map_err(describe_failure("read captured pages"))
     }
 

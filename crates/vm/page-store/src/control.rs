@@ -8,7 +8,6 @@ use sandplane_vm::{
     describe_failure,
 };
 
-use crate::dirty::DirtyTracker;
 use crate::run_state::Phase;
 use crate::{CaptureNumber, DriverInstance, Lease, PageStore, RunState, Storage};
 
@@ -133,13 +132,14 @@ impl<S: Storage> Control<'_, S> {
 
     /// Returns the number of pages that a capture with `parent` would hold.
     pub fn count_dirty_pages(&self, parent: Option<SnapshotId>) -> u64 {
+        self.0.pages.collect_guest_writes();
         self.0.pages.lock().count_dirty_pages(parent)
     }
 
     /// Starts dirty tracking relative to the restored contents. Fails once the VM has run.
     pub fn finish_restore(&self, base: Option<SnapshotId>) -> Result<(), VmError> {
         self.continue_restore()?;
-        self.0.pages.lock().dirty = DirtyTracker::new(base);
+        self.0.pages.lock().finish_restore(base);
         self.0.run.set_phase(Phase::Restored);
         Ok(())
     }
@@ -178,6 +178,7 @@ impl<S: Storage> Control<'_, S> {
         force_full: bool,
     ) -> Result<(CaptureNumber, CaptureInfo), VmError> {
         self.require_restored()?;
+        self.0.pages.collect_guest_writes();
         self.0.pages.lock().start_capture(id, parent, force_full)
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use sandplane_lifecycle::SnapshotId;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
-use sandplane_vm::{Device, PageSets};
+use sandplane_vm::{Device, PageSets, RoaringBitmap};
 
 /// Contents that a capture may name as its parent.
 struct Baseline {
@@ -43,6 +43,20 @@ impl DirtyTracker {
     pub(crate) fn count_written(&self, parent: Option<SnapshotId>) -> Option<u64> {
         let baseline = self.baselines.iter().find(|baseline| baseline.id == parent)?;
         Some(count_union(&baseline.written, &self.recently_written))
+    }
+
+    /// Returns the pages of `device` that were written since `parent`, if they are known.
+    pub(crate) fn list_written(
+        &self,
+        parent: Option<SnapshotId>,
+        device: Device,
+    ) -> Option<RoaringBitmap> {
+        let baseline = self.baselines.iter().find(|baseline| baseline.id == parent)?;
+        Some(&baseline.written[device as usize] | &self.recently_written[device as usize])
+    }
+
+    pub(crate) fn mark_pages_written(&mut self, device: Device, pages: &RoaringBitmap) {
+        self.recently_written[device as usize] |= pages;
     }
 
     /// Records capture `id`, and returns the pages written since `parent` if they are known.

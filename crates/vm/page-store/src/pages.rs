@@ -11,6 +11,7 @@ use sandplane_vm::{Device, Geometry, MissingPages, PageFault, PageSets, RoaringB
 use crate::accesses::AccessLog;
 use crate::capture::OpenCapture;
 use crate::dirty::{DirtyTracker, count_union};
+use crate::mapped::{MEMORY, MappedMemory};
 use crate::page_runs::{iterate_page_runs, iterate_subset_runs};
 use crate::{Access, AccessKind, Area, CaptureNumber, LOST_PAGE, NeedTracker, Storage};
 
@@ -41,6 +42,7 @@ pub(crate) struct Pages<S> {
     pub(crate) storage: S,
     pub(crate) dirty: DirtyTracker,
     pub(crate) accesses: AccessLog,
+    pub(crate) mapped: MappedMemory,
     /// Pages whose bytes in the storage are meaningless until they are installed or overwritten.
     pub(crate) missing: MissingPages,
     pub(crate) geometry: Geometry,
@@ -60,6 +62,7 @@ impl<S: Storage> Pages<S> {
             storage,
             dirty: DirtyTracker::default(),
             accesses: AccessLog::default(),
+            mapped: MappedMemory::default(),
             missing: MissingPages::default(),
             geometry,
             resident: PageSets::default(),
@@ -77,7 +80,15 @@ impl<S: Storage> Pages<S> {
         Device::ALL.into_iter().try_for_each(|device| self.storage.clear(Area::Live(device)))?;
         self.resident = PageSets::default();
         self.missing = MissingPages::default();
+        self.mapped = MappedMemory::default();
         Ok(())
+    }
+
+    /// Starts dirty tracking relative to the restored contents.
+    pub(crate) fn finish_restore(&mut self, base: Option<SnapshotId>) {
+        self.dirty = DirtyTracker::new(base);
+        let written = &self.mapped.written - &self.missing.pages[MEMORY];
+        self.dirty.mark_pages_written(Device::Memory, &written);
     }
 
     /// Writes the pages of a restore, which dirty tracking ignores.

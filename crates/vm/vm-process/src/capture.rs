@@ -119,6 +119,19 @@ impl Capture for ProcessCapture {
         &self.files.info
     }
 
+    async fn preserve_memory(&self, pages: &RoaringBitmap) -> RoaringBitmap {
+        if !pages.is_empty() && !self.files.is_unchanged_by_vm() {
+            let command = Command::PreserveMemory(self.guard.number, pages.clone());
+            // A VM of an earlier release overwrites no captured page. A read reports any other failure.
+            let reply =
+                self.guard.connection.exchange_unordered(&mut None, command, &[], &[]).await;
+            if let Ok(Frame { message: Reply::OverwrittenPages(pages), .. }) = reply {
+                return pages;
+            }
+        }
+        RoaringBitmap::new()
+    }
+
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError> {
         if self.files.is_unchanged_by_vm() {
             let (files, pages) = (self.files.clone(), pages.clone());

@@ -39,5 +39,5 @@ pub use directory::list_vm_directories;
 pub use driver::{OWN_EXECUTABLE, ProcessDriver, ProcessDriverConfig};
 pub use inventory::{VmProcess, find_vm_processes, require_adoptable_vms, terminate_all_vms};
 pub use page_file::poll_writeback_error;
-pub use userfaultfd::Userfaultfd;
+pub use userfaultfd::{MemoryFault, Userfaultfd};
 pub use wire::FROZEN_HEADER;

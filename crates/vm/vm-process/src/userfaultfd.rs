@@ -4,8 +4,18 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use linux_raw_sys::general as uffd;
-use linux_raw_sys::ioctl::{UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER};
+use linux_raw_sys::ioctl::{
+    UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT,
+};
 use sandplane_vm::PAGE_BYTES;
+
+/// An access for which a thread waits.
+pub struct MemoryFault {
+    /// The address of its page.
+    pub address: u64,
+    /// `true`: the page is write-protected. `false`: it was a hole.
+    pub is_write_protected: bool,
+}
 
 /// A userfaultfd, of this process or of another.
 pub struct Userfaultfd(OwnedFd);
@@ -24,7 +34,7 @@ impl AsFd for Userfaultfd {
 
 impl Userfaultfd {
     /// Creates one that handles no fault of the kernel, which needs no privilege.
-    pub(crate) fn create_for_user_mode() -> io::Result<Self> {
+    pub fn create_for_user_mode() -> io::Result<Self> {
         let flags = libc::O_CLOEXEC | uffd::UFFD_USER_MODE_ONLY as i32;
         // SAFETY: the call takes no pointer.
         match unsafe { libc::syscall(libc::SYS_userfaultfd, flags) } {
@@ -60,6 +70,39 @@ impl Userfaultfd {
         let mut register = uffd::uffdio_register { range, mode: mode.into(), ioctls: 0 };
         // SAFETY: `register` is the request's argument, and the kernel does not access its range.
         unsafe { self.send_request(UFFDIO_REGISTER, &mut register) }
+    }
+
+    /// Protects `length` bytes at `address`, or ends their protection and wakes the threads that wait for that.
+    pub fn set_write_protection(
+        &self,
+        address: u64,
+        length: u64,
+        is_protected: bool,
+    ) -> io::Result<()> {
+        let range = uffd::uffdio_range { start: address, len: length };
+        let mut protect = uffd::uffdio_writeprotect { range, mode: is_protected.into() };
+        // SAFETY: `protect` is the request's argument, and the kernel does not access its range.
+        unsafe { self.send_request(UFFDIO_WRITEPROTECT, &mut protect) }
+    }
+
+    /// Makes the threads that wait for `length` bytes at `address` repeat their accesses.
+    pub fn wake_range(&self, address: u64, length: u64) -> io::Result<()> {
+        // SAFETY: the range is the request's argument, and the kernel does not access it.
+        unsafe {
+            self.send_request(UFFDIO_WAKE, &mut uffd::uffdio_range { start: address, len: length })
+        }
+    }
+
+    /// Reads one message. Returns `None` if it is not a fault.
+    pub fn read_fault(&self) -> io::Result<Option<MemoryFault>> {
+        let mut words = [[0; size_of::<u64>()]; size_of::<uffd::uffd_msg>() / size_of::<u64>()];
+        rustix::io::read(&self.0, words.as_flattened_mut())?;
+        let [[event, ..], flags, address, _] = words;
+        Ok((u32::from(event) == uffd::UFFD_EVENT_PAGEFAULT).then(|| MemoryFault {
+            address: u64::from_ne_bytes(address),
+            is_write_protected: u64::from_ne_bytes(flags) & u64::from(uffd::UFFD_PAGEFAULT_FLAG_WP)
+                != 0,
+        }))
     }
 
     /// Copies the whole pages `data` to `address` up to the first page that exists, and returns the

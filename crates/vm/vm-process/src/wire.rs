@@ -102,6 +102,7 @@ pub(crate) enum Command {
         address: u64,
         pages: RoaringBitmap,
     },
+    PreserveMemory(CaptureNumber, RoaringBitmap),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -151,6 +152,7 @@ pub(crate) enum Reply {
     },
     /// The VM has discarded the pages of a `ConfirmInstall`.
     InstallTargetRevoked,
+    OverwrittenPages(RoaringBitmap),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -45,30 +45,45 @@ impl<'a> StartMode<'a> {
     }
 }
 
-/// The memory file and the disk file.
+/// How QEMU reaches the disk.
 #[derive(Clone, Copy)]
-pub(crate) enum DeviceFiles<'a> {
-    Files(&'a [File; 2]),
-    /// A directory, and their names in it.
-    Directory(BorrowedFd<'a>, [&'static str; 2]),
+pub(crate) enum DiskFile<'a> {
+    File(&'a File, DiskWriteMode),
+    NbdSocket(BorrowedFd<'a>),
+}
+
+/// What QEMU inherits for the memory and the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct DeviceFiles<'a> {
+    pub(crate) memory: &'a File,
+    pub(crate) disk: DiskFile<'a>,
+    /// For [`GuestMemory::register`](crate::guest_memory::GuestMemory::register).
+    pub(crate) userfaultfd_device: Option<&'a File>,
 }
 
 impl<'a> DeviceFiles<'a> {
-    /// Returns the descriptors that QEMU must inherit.
-    pub(crate) fn list_descriptors(self) -> Vec<BorrowedFd<'a>> {
-        match self {
-            Self::Files(files) => files.iter().map(AsFd::as_fd).collect(),
-            Self::Directory(directory, _) => vec![directory],
+    pub(crate) fn from_files([memory, disk]: &'a [File; 2], write_mode: DiskWriteMode) -> Self {
+        Self { memory, disk: DiskFile::File(disk, write_mode), userfaultfd_device: None }
+    }
+
+    /// Returns the files that QEMU opens again.
+    pub(crate) fn list_opened_files(self) -> Vec<BorrowedFd<'a>> {
+        match self.disk {
+            DiskFile::File(disk, _) => vec![self.memory.as_fd(), disk.as_fd()],
+            DiskFile::NbdSocket(_) => vec![self.memory.as_fd()],
         }
     }
 
-    fn get_paths(self) -> [PathBuf; 2] {
-        match self {
-            Self::Files(files) => files.each_ref().map(get_inherited_path),
-            Self::Directory(directory, names) => {
-                names.map(|name| get_inherited_path(directory).join(name))
-            }
-        }
+    /// Returns the descriptors that QEMU must inherit.
+    pub(crate) fn list_descriptors(self) -> Vec<BorrowedFd<'a>> {
+        let disk = match self.disk {
+            DiskFile::File(disk, _) => disk.as_fd(),
+            DiskFile::NbdSocket(socket) => socket,
+        };
+        [self.memory.as_fd(), disk]
+            .into_iter()
+            .chain(self.userfaultfd_device.map(AsFd::as_fd))
+            .collect()
     }
 }
 
@@ -93,7 +108,6 @@ pub(crate) struct MachineConfig<'a> {
     pub(crate) settings: &'a QemuSettings,
     pub(crate) memory_bytes: u64,
     pub(crate) devices: DeviceFiles<'a>,
-    pub(crate) disk_write_mode: DiskWriteMode,
     pub(crate) start_mode: StartMode<'a>,
 }
 
@@ -105,14 +119,8 @@ impl<'a> MachineConfig<'a> {
         files: &'a [File; 2],
         start_mode: StartMode<'a>,
     ) -> Self {
-        let devices = DeviceFiles::Files(files);
-        Self {
-            settings,
-            memory_bytes,
-            devices,
-            disk_write_mode: DiskWriteMode::Buffered,
-            start_mode,
-        }
+        let devices = DeviceFiles::from_files(files, DiskWriteMode::Buffered);
+        Self { settings, memory_bytes, devices, start_mode }
     }
 }
 
@@ -157,12 +165,13 @@ fn describe_board(config: &MachineConfig<'_>, memory_path: impl Display) -> Opti
     ]
 }
 
-fn describe_disk(path: impl Display, write_mode: DiskWriteMode) -> Options {
+/// Defines the block node `file`.
+fn describe_file_nodes(path: impl Display, write_mode: DiskWriteMode) -> Options {
     let direct = if write_mode == DiskWriteMode::Direct { "on" } else { "off" };
     let file_options = format!(
         "filename={path},locking=off,discard=unmap,drop-cache=off,cache.no-flush=on,cache.direct={direct}"
     );
-    let mut options = match write_mode {
+    match write_mode {
         DiskWriteMode::Buffered => {
             vec![("-blockdev", format!("file,node-name=file,{file_options}"))]
         }
@@ -178,6 +187,21 @@ fn describe_disk(path: impl Display, write_mode: DiskWriteMode) -> Options {
                 ),
             ),
         ],
+    }
+}
+
+fn describe_disk(disk: DiskFile<'_>) -> Options {
+    let (mut options, write_mode) = match disk {
+        DiskFile::File(file, write_mode) => {
+            (describe_file_nodes(get_inherited_path(file).display(), write_mode), write_mode)
+        }
+        DiskFile::NbdSocket(socket) => {
+            let node = format!(
+                "nbd,node-name=file,server.type=fd,server.str={},discard=unmap",
+                socket.as_raw_fd()
+            );
+            (vec![("-blockdev", node)], DiskWriteMode::Buffered)
+        }
     };
     options.push(("-blockdev", "raw,node-name=disk,file=file,discard=unmap".into()));
     // QEMU 7.2 merges requests up to `IOV_MAX` buffers. If it then has to align the result, which adds
@@ -226,12 +250,12 @@ pub(crate) fn create_arguments(
     config: &MachineConfig<'_>,
     sockets: MachineSockets,
 ) -> Vec<OsString> {
-    // These are descriptor paths, which contain no comma.
-    let [memory_path, disk_path] = config.devices.get_paths();
+    // A descriptor's path contains no comma.
+    let memory_path = get_inherited_path(config.devices.memory);
     // The order gives each device its PCI slot, on which saved guests depend.
     let devices = [
         describe_board(config, memory_path.display()),
-        describe_disk(disk_path.display(), config.disk_write_mode),
+        describe_disk(config.devices.disk),
         describe_ports(sockets),
         sockets.network.map(describe_network_card).unwrap_or_default(),
     ];

@@ -1,15 +1,17 @@
 //! Opening the driver on a host.
 
+use std::fs::File;
 use std::io;
 use std::time::Duration;
 
 use sandplane_vm::VmError;
-use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig};
+use sandplane_vm_process::{ProcessDriver, ProcessDriverConfig, Userfaultfd};
 
 use crate::arguments::{MachineConfig, StartMode};
 use crate::error::describe_failure;
+use crate::guest_memory::{GuestMemory, open_userfaultfd_device};
 use crate::machine::{Machine, QemuVersion, create_memory_file};
-use crate::supervisor::{SupervisorConfig, probe_fuse};
+use crate::supervisor::SupervisorConfig;
 use crate::{QemuError, QemuSettings, RestoreMode};
 
 const PROBE_DEVICE_BYTES: u64 = 16 << 20;
@@ -21,7 +23,7 @@ const MIN_HOST_VERSION: QemuVersion = QemuVersion { major: 10, minor: 0 };
 /// QEMU guests.
 ///
 /// `config.program` must call [`run_supervisor_process`](crate::run_supervisor_process). Without a
-/// `restore_mode`, restores are lazy if this process can mount a FUSE file system.
+/// `restore_mode`, restores are lazy if QEMU can be given a userfaultfd.
 pub async fn open_qemu_driver(
     mut config: ProcessDriverConfig,
     settings: QemuSettings,
@@ -44,16 +46,21 @@ pub async fn open_qemu_driver(
             "QEMU is not confined, so it can read this user's keys and other VMs' files"
         );
     }
-    let restore_mode = match (restore_mode, probe_fuse()) {
-        (Some(mode @ (RestoreMode::Eager | RestoreMode::EagerBuffered)), _) => mode,
-        (_, Ok(())) => RestoreMode::Lazy,
-        (Some(RestoreMode::Lazy), Err(error)) => {
-            return Err(describe_failure("mount FUSE, which lazy restores need")(error).into());
-        }
-        (None, Err(error)) => {
-            tracing::warn!(%error, "cannot mount FUSE, so every restore loads all pages first");
-            RestoreMode::Eager
-        }
+    let restore_mode = match restore_mode {
+        Some(mode @ (RestoreMode::Eager | RestoreMode::EagerBuffered)) => mode,
+        _ => match probe_userfaultfd(&settings).await {
+            Ok(()) => RestoreMode::Lazy,
+            Err(error) if restore_mode.is_some() => {
+                return Err(describe_failure("give QEMU a userfaultfd, which lazy restores need")(
+                    error,
+                )
+                .into());
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot give QEMU a userfaultfd, so every restore loads all pages first");
+                RestoreMode::Eager
+            }
+        },
     };
     tracing::info!(%platform, ?restore_mode, "using QEMU");
     let argument = serde_json::to_string(&SupervisorConfig { settings, restore_mode })
@@ -79,9 +86,35 @@ pub(crate) async fn probe_qemu(settings: &QemuSettings) -> Result<QemuVersion, Q
     Err(describe_failure(action)(error))
 }
 
-async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<QemuVersion> {
+fn create_probe_files() -> io::Result<[File; 2]> {
     let files = [create_memory_file()?, create_memory_file()?];
-    files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES))?;
+    files.iter().try_for_each(|file| file.set_len(PROBE_DEVICE_BYTES)).map(|()| files)
+}
+
+/// Fails unless a supervisor can register the memory of its QEMU.
+async fn probe_userfaultfd(settings: &QemuSettings) -> io::Result<()> {
+    let (device, files) = (open_userfaultfd_device()?, create_probe_files()?);
+    Userfaultfd::create_for_user_mode()?;
+    let mut config = MachineConfig::new(settings, PROBE_DEVICE_BYTES, &files, StartMode::Incoming);
+    config.devices.userfaultfd_device = Some(&device);
+    let mut machine = Machine::spawn(&config)?;
+    tokio::time::timeout(PROBE_TIMEOUT, machine.initialize()).await??;
+    let memory = GuestMemory::register(
+        &machine,
+        &files[0],
+        &device,
+        settings.is_write_protection_synchronous,
+    )?;
+    if memory.is_synchronous() {
+        tracing::info!(
+            "write protection is synchronous, so guests write memory faster from Linux 6.7"
+        );
+    }
+    Ok(())
+}
+
+async fn migrate_empty_machine(settings: &QemuSettings) -> io::Result<QemuVersion> {
+    let files = create_probe_files()?;
     let start_machine = async |start_mode| {
         let memory_bytes = PROBE_DEVICE_BYTES;
         let mut machine =

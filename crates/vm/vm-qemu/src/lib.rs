@@ -2,7 +2,8 @@
 //!
 //! The agent's side is the process driver, unchanged. Each of its VM processes is a supervisor that
 //! holds the VM's page store and enforces the lease, as every VM process does. QEMU is
-//! the supervisor's child, and reaches the pages through FUSE or through copies.
+//! the supervisor's child, and maps the memory under a userfaultfd and reaches the disk through NBD, or
+//! works on copies of both.
 //!
 //! ```text
 //! agent ── control, paging ──▶ supervisor ── QMP ────────────▶ QEMU
@@ -29,6 +30,9 @@ mod console;
 mod device_state;
 mod driver;
 mod error;
+mod guest_memory;
+#[cfg(target_arch = "x86_64")]
+mod injection;
 mod machine;
 mod migration_stream;
 mod network_link;

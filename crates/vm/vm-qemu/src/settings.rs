@@ -48,12 +48,12 @@ impl Accelerator {
 /// How QEMU reaches a VM's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreMode {
-    /// Through FUSE. The VM runs while pages are missing.
+    /// Through a userfaultfd and NBD. The VM runs while pages are missing.
     Lazy,
     /// Through copies. Every page is loaded first, and a capture compares all of them.
     Eager,
     /// Like `Eager`, also on a file system that cannot sync each write. That serves hosts without
-    /// FUSE on such a file system, and is never the default, because a failed writeback then ends
+    /// userfaultfd on such a file system, and is never the default, because a failed writeback then ends
     /// the VM. See `journal/bugs/eager-guest-ends-on-volatile-overlayfs.md`.
     EagerBuffered,
 }
@@ -81,6 +81,9 @@ pub struct QemuSettings {
     pub cpu_count: u32,
     /// On a host: how long a boot may execute, for each 2 GiB of memory, before it has failed.
     pub boot_timeout: Duration,
+    /// On a host: whether each first write to a lazy guest's page is a fault to the supervisor, as before
+    /// Linux 6.7. That is slower, so only tests of those kernels' path set it; see `journal/userfaultfd.md`.
+    pub is_write_protection_synchronous: bool,
     /// On a host: what guests can reach. The guest of a template build has no gateway.
     pub gateway: GatewaySettings,
     /// On a host: a JSON file with the current [`GatewaySettings::cluster_ranges`].
@@ -101,6 +104,7 @@ impl Default for QemuSettings {
             gateway: GatewaySettings::default(),
             cluster_ranges_path: None,
             boot_timeout: Duration::from_secs(600),
+            is_write_protection_synchronous: false,
         }
     }
 }

@@ -70,6 +70,8 @@ pub enum VmFailure {
     /// A setting or a device state that the VM's backend cannot use.
     #[error("{0}")]
     InvalidInput(String),
+    #[error("the guest has overwritten page {page} of the capture")]
+    PageOverwritten { page: u32 },
 }
 
 impl VmError {

@@ -77,7 +77,8 @@ pub struct CaptureInfo {
     /// The pages that the snapshot takes from the capture.
     pub pages: PageSets,
     /// Pages outside `pages` that can be read from the capture too, so that an upload can move them
-    /// to a new pack without a download. It may be empty.
+    /// to a new pack without a download. It may be empty. The read of such a memory page can fail
+    /// once the guest has overwritten it; see [`Capture::preserve_memory`].
     pub clean_pages: PageSets,
     /// `true`: pages outside `pages` equal those of the parent snapshot. `false`: they are zero.
     pub is_incremental: bool,
@@ -104,6 +105,11 @@ pub trait Capture: Send + Sync {
     /// Returns the contents of `pages`, a subset of [`CaptureInfo::compute_readable_pages`],
     /// concatenated in ascending order.
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError>;
+    /// Tries to keep the memory `pages` readable while the guest runs, and returns the clean ones among
+    /// them for which that is too late.
+    async fn preserve_memory(&self, _pages: &RoaringBitmap) -> RoaringBitmap {
+        RoaringBitmap::new()
+    }
 }
 
 /// The destination of a restore. It starts as all zeros.

@@ -1,6 +1,8 @@
 //! Rewriting older packs, so that stored bytes and restore requests do not grow with the number of
 //! snapshots. The pages come from the VM, so a pack stays while the VM lacks one of its live pages.
 
+use std::sync::Arc;
+
 use roaring::RoaringBitmap;
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use sandplane_vm::VmError;
@@ -10,6 +12,7 @@ use super::batch::Purpose;
 use super::prediction::Prediction;
 use super::{AttemptError, Upload};
 use crate::UploadError;
+use crate::format::address::split_page_sets;
 use crate::store::reader::PackPages;
 
 /// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
@@ -51,6 +54,7 @@ impl Upload<'_> {
         if is_bug_planted("r8_compaction_drops_unread_pages") {
             pages &= &self.readable_pages;
         }
+        pages -= self.keep_overwritten_pages(packs, &sources, &pages).await;
         history.copy_credit = history.copy_credit.saturating_sub_unsigned(pages.len());
         let touched_pages = history.compute_touched_pages();
         // A smaller copy would only gain another small pack.
@@ -78,6 +82,26 @@ impl Upload<'_> {
             packs.push(new_pack);
         }
         Ok(())
+    }
+
+    /// Returns those of `pages` that a running guest has overwritten since the capture, and puts their part
+    /// of `sources` back into `packs`. The next snapshot replaces them.
+    async fn keep_overwritten_pages(
+        &self,
+        packs: &mut Vec<PackPages>,
+        sources: &[PackPages],
+        pages: &RoaringBitmap,
+    ) -> RoaringBitmap {
+        // The address of a memory page is its index.
+        let [memory_pages, _] = split_page_sets(pages);
+        let overwritten = self.request.capture.preserve_memory(&memory_pages).await;
+        for part in sources.iter().filter_map(|source| source.select_pages(&overwritten)) {
+            match packs.iter_mut().find(|source| Arc::ptr_eq(&source.pack, &part.pack)) {
+                Some(source) => source.pages |= part.pages,
+                None => packs.push(part),
+            }
+        }
+        overwritten
     }
 
     /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,

@@ -210,6 +210,24 @@ fn vm_that_exits_at_a_clean_page_is_saved_without_compaction() {
 }
 
 #[test]
+fn compaction_leaves_overwritten_clean_pages_in_their_packs() {
+    run_test(0, async |fixture| {
+        let mut session = Session::with_packs("alice", 4);
+        fixture.save_session(&mut session, true).await;
+        for page in (0..128).filter(|page| page % 16 != 0) {
+            session.vm.write(Device::Memory, page..page + 1, 2);
+        }
+        let mut capture = session.vm.capture(true);
+        Arc::get_mut(&mut capture).unwrap().overwritten_memory = (0..128).step_by(32).collect();
+        let mut request = session.create_request(true);
+        request.capture = capture;
+        let snapshot = fixture.engine.upload(request).await.unwrap();
+        fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        assert_ne!(fixture.engine.stats().compacted_bytes, 0);
+    });
+}
+
+#[test]
 fn pack_count_is_bounded_under_small_appends() {
     check_storage_bound(|vm, _, generation| {
         vm.write(Device::Disk, generation as u32..generation as u32 + 1, 1);

@@ -68,6 +68,7 @@ impl ModelVm {
             contents: self.contents.clone(),
             failures: Mutex::default(),
             clean_page_error: None,
+            overwritten_memory: RoaringBitmap::new(),
         })
     }
 
@@ -83,6 +84,8 @@ pub(crate) struct ModelCapture {
     pub(crate) failures: Mutex<VecDeque<Option<VmError>>>,
     /// The result of each read that includes a clean page.
     pub(crate) clean_page_error: Option<VmError>,
+    /// Clean pages that cannot be read.
+    pub(crate) overwritten_memory: RoaringBitmap,
 }
 
 #[async_trait]
@@ -91,7 +94,12 @@ impl Capture for ModelCapture {
         &self.info
     }
 
+    async fn preserve_memory(&self, pages: &RoaringBitmap) -> RoaringBitmap {
+        pages & &self.overwritten_memory
+    }
+
     async fn read_pages(&self, device: Device, pages: &RoaringBitmap) -> Result<Bytes, VmError> {
+        assert!(device == Device::Disk || pages.is_disjoint(&self.overwritten_memory));
         assert!(pages.is_subset(&self.info.compute_readable_pages()[device as usize]));
         let failure = self.failures.lock().pop_front();
         let read_page =

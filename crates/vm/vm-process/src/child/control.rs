@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::future::{self, Either};
 use rustix::buffer::spare_capacity;
 use sandplane_page_store::{Area, CaptureNumber};
+use sandplane_runtime_tokio::run_blocking;
 use sandplane_vm::{CaptureInfo, Device, MissingPages, PAGE_BYTES, VmError, describe_failure};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
-use super::VmServer;
 use super::storage::{FileStorage, exit_with_loss};
+use super::{ProcessPages, VmServer};
 use crate::page_file::PageFileError;
 use crate::shared_page::{LeasePage, SharedPage};
 use crate::wire::{
@@ -64,6 +65,9 @@ async fn apply_command(
             backend.load_guest(payload).await?;
         }
         Command::Run(period) => {
+            if start_control()?.is_frozen() {
+                copy_mapped_memory(server, ProcessPages::preserve_changed_memory).await;
+            }
             let (control, guest) = (start_control()?, server.get_guest()?);
             let descriptor = descriptors.pop().ok_or_else(|| io::Error::other("no descriptor"));
             let page =
@@ -93,17 +97,34 @@ async fn apply_command(
             return Ok(Frame::new(Reply::IsFrozen(start_control()?.is_frozen()), Bytes::new()));
         }
         Command::Capture { id, parent, force_full } => {
+            if !start_control()?.is_frozen() {
+                copy_mapped_memory(server, move |store| store.precopy_memory(parent, force_full))
+                    .await;
+            }
             let paused = run_with_overflow(server, server.get_guest()?.pause_guest()).await?;
             let (number, mut info) = start_control()?.capture(id, parent, force_full)?;
             info.device_state = paused.device_state.clone();
             *capture = Some(number);
-            return describe_capture(server, number, info).map_err(|error| {
+            let reply = describe_capture(server, number, info);
+            if !server.vm.run.is_frozen() {
+                copy_mapped_memory(server, ProcessPages::preserve_changed_memory).await;
+            }
+            return reply.map_err(|error| {
                 store.release_capture(number);
                 VmError::from_io("share the VM's files", error)
             });
         }
         Command::ReadCapture(number, device, pages) => {
             return Ok(Frame::new(Reply::Done, store.read_capture(number, device, &pages)?));
+        }
+        Command::PreserveMemory(number, pages) => {
+            let result =
+                copy_mapped_memory(server, move |store| store.preserve_memory(number, &pages))
+                    .await;
+            return Ok(Frame::new(
+                Reply::OverwrittenPages(result.transpose()?.unwrap_or_default()),
+                Bytes::new(),
+            ));
         }
         Command::ReleaseCapture(number) => store.release_capture(number),
         Command::MarkMissing(pages) => {
@@ -198,6 +219,18 @@ async fn wait_while_connected<T>(
         Either::Left((output, _)) => Ok(output),
         Either::Right(_) => Err(VmError::from_io("wait", "the driver has closed the connection")),
     }
+}
+
+/// Runs `copy` on another thread if the guest maps its memory. Otherwise it completes without yielding.
+async fn copy_mapped_memory<T: Send + 'static>(
+    server: &VmServer,
+    copy: impl FnOnce(&ProcessPages) -> T + Send + 'static,
+) -> Option<T> {
+    if !server.vm.pages.is_memory_mapped() {
+        return None;
+    }
+    let vm = server.vm.clone();
+    run_with_overflow(server, run_blocking(move || Ok(copy(&vm.pages)))).await.ok()
 }
 
 /// Runs `operation`, which stops or saves the guest, without waiting for a full disk. At all

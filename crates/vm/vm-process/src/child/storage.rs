@@ -96,6 +96,14 @@ impl FileStorage {
         self.has_failed_read.swap(false, SeqCst)
     }
 
+    /// Returns the memory's memfd, for a guest that maps it under a userfaultfd.
+    pub fn open_mappable_memory(&self) -> io::Result<File> {
+        // Without that mapping an install would replace a page that the guest has written.
+        self.get_install_mapping()
+            .ok_or_else(|| io::Error::other("cannot create a userfaultfd"))?;
+        self.files[Area::Live(Device::Memory).index()].data.try_clone()
+    }
+
     pub(super) fn get_install_mapping(&self) -> Option<&InstallMapping> {
         self.files[Area::Live(Device::Memory).index()].mapping.as_ref()
     }

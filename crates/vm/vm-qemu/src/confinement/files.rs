@@ -69,7 +69,7 @@ pub(super) fn create_ruleset(config: &MachineConfig<'_>) -> io::Result<OwnedFd> 
              --qemu-confinement off",
         )
     })?;
-    for descriptor in config.devices.list_descriptors() {
+    for descriptor in config.devices.list_opened_files() {
         allow_descriptor(&ruleset, descriptor, AccessFs::ReadFile | AccessFs::WriteFile)?;
     }
     for descriptor in config.start_mode.list_descriptors() {
@@ -78,7 +78,7 @@ pub(super) fn create_ruleset(config: &MachineConfig<'_>) -> io::Result<OwnedFd> 
     Ok(ruleset)
 }
 
-/// The library would call `fstat`, which a supervisor must not do on its own FUSE mount.
+/// The library has no exception for a file without a path.
 fn allow_descriptor(
     ruleset: &OwnedFd,
     descriptor: BorrowedFd<'_>,

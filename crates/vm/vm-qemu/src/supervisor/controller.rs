@@ -6,9 +6,9 @@
 //! [`Watchdog`] stops QEMU if both are blocked.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ use sandplane_runtime_tokio::read_boot_clock;
 use sandplane_vm::VmError;
 use sandplane_vm_process::{LoadedGuest, PausedGuest, exit_vm_process};
 use tokio::net::UnixStream;
-use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
 use super::devices::Devices;
@@ -45,7 +45,7 @@ const MIN_EXECUTION_TIME: Duration = Duration::from_millis(100);
 const BOOT_RUN_NUMBER: u64 = u64::MAX;
 const BOOT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READ_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const READ_SAMPLE_COUNT: u32 = 60;
+const READ_SAMPLE_COUNT: u64 = 60;
 /// Exit code of a supervisor whose guest cannot continue.
 const GUEST_FAILED_EXIT_CODE: i32 = 66;
 
@@ -65,7 +65,7 @@ pub(super) struct Controller {
     pub(super) launcher: Launcher,
     platform: VmPlatform,
     boot_layout: Option<BootLayout>,
-    first_answer: Once,
+    answered: Notify,
     watchdog: Watchdog,
     gateway: Arc<GatewaySupervisor>,
     state: Arc<Mutex<MachineState>>,
@@ -110,7 +110,7 @@ impl Controller {
             launcher,
             platform,
             boot_layout,
-            first_answer: Once::new(),
+            answered: Notify::new(),
             state: Arc::new(Mutex::new(state)),
             has_unflushed_changes: AtomicBool::new(is_stale),
             boot_waiter_count: AtomicU32::new(0),
@@ -121,7 +121,7 @@ impl Controller {
 
     /// Runs both loops. Ends the process if the guest cannot continue.
     pub(super) async fn control_guest(self: Arc<Self>) {
-        tokio::join!(self.watch_lease(), self.follow_allowed_run());
+        tokio::join!(self.watch_lease(), self.follow_allowed_run(), self.sample_memory_reads());
     }
 
     /// Returns how long the published value stays valid.
@@ -179,19 +179,23 @@ impl Controller {
         }
     }
 
-    /// Separates the reads of the first request from those of the minute after it.
     pub(super) fn record_answer(&self) {
-        self.first_answer.call_once(|| {
-            let (devices, vm) = (self.launcher.devices.clone(), self.launcher.vm.clone());
-            tokio::spawn(async move {
-                devices.record_preloaded_reads().await;
-                vm.pages.record_answer();
-                for _ in 0..READ_SAMPLE_COUNT {
-                    tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
-                    devices.record_preloaded_reads().await;
-                }
-            });
-        });
+        self.answered.notify_one();
+    }
+
+    /// Separates the reads of the first request from later ones. Those are sampled for a minute, and then
+    /// only after an answer.
+    async fn sample_memory_reads(&self) {
+        self.answered.notified().await;
+        self.launcher.devices.record_memory_reads().await;
+        self.launcher.vm.pages.record_answer();
+        for sample_count in 0_u64.. {
+            tokio::time::sleep(READ_SAMPLE_INTERVAL).await;
+            if sample_count >= READ_SAMPLE_COUNT {
+                self.answered.notified().await;
+            }
+            self.launcher.devices.record_memory_reads().await;
+        }
     }
 
     pub(super) fn is_run_allowed(&self, number: u64) -> bool {
@@ -342,7 +346,6 @@ impl Controller {
     }
 
     async fn flush_guest(&self, state: &MachineState) -> io::Result<Bytes> {
-        self.launcher.devices.record_preloaded_reads().await;
         if self.launcher.vm.pages.inspect_storage(|it| it.take_read_failure()) {
             self.has_unflushed_changes.store(true, SeqCst);
         }
@@ -412,6 +415,7 @@ impl LoadedGuest for Controller {
     }
 
     async fn pause_guest(&self) -> Result<PausedGuest, VmError> {
+        self.launcher.devices.record_memory_reads().await;
         let (state, result) = self.stop_booted_guest().await;
         let result = async {
             result?;

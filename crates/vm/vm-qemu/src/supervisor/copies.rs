@@ -1,7 +1,7 @@
-//! A VM's memory and disk as ordinary files, for hosts without FUSE.
+//! A VM's memory and disk as ordinary files, for hosts without userfaultfd.
 //!
 //! QEMU works on copies of the supervisor's pages. A capture compares the two, and writes the pages
-//! that differ to the supervisor, whose dirty tracking and captures then work as with FUSE. A page
+//! that differ to the supervisor, whose dirty tracking and captures then work as for a lazy guest. A page
 //! that the supervisor has lost is written again from the copy.
 
 use std::fs::File;
@@ -30,7 +30,7 @@ pub(super) struct DeviceCopies {
     /// Indexed by `Device as usize`.
     copies: [File; 2],
     disk_writeback: Arc<WritebackWatcher>,
-    pub(super) disk_write_mode: DiskWriteMode,
+    disk_write_mode: DiskWriteMode,
 }
 
 impl DeviceCopies {
@@ -70,7 +70,7 @@ impl DeviceCopies {
     }
 
     pub(super) fn get_files(&self) -> DeviceFiles<'_> {
-        DeviceFiles::Files(&self.copies)
+        DeviceFiles::from_files(&self.copies, self.disk_write_mode)
     }
 
     /// Fills the copies, which are all zeros.

@@ -30,7 +30,7 @@ pub(super) async fn zero_disk_range(
             let end = ((u64::from(last_page) + 1) * PAGE).min(range.end);
             store.write_device(Device::Disk, start, &zeros[..(end - start) as usize]).await?;
             range.start = end;
-            // The lease, the guest's memory faults and an interruption must not wait for the rest.
+            // Other requests and an interruption must not wait for the rest.
             tokio::task::yield_now().await;
         }
     }

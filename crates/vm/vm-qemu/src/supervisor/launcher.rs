@@ -23,12 +23,9 @@ pub(super) struct Launcher {
 
 impl Launcher {
     pub(super) fn spawn_machine(&self, start_mode: StartMode<'_>) -> io::Result<Machine> {
-        Machine::spawn(&MachineConfig {
-            settings: &self.settings,
-            memory_bytes: self.vm.pages.geometry().size.memory_bytes,
-            devices: self.devices.get_files(),
-            disk_write_mode: self.devices.get_disk_write_mode(),
-            start_mode,
+        let (settings, memory_bytes) = (&self.settings, self.vm.pages.geometry().size.memory_bytes);
+        self.devices.spawn_machine(|devices| {
+            Machine::spawn(&MachineConfig { settings, memory_bytes, devices, start_mode })
         })
     }
 
@@ -43,6 +40,7 @@ impl Launcher {
         let files = layout.read_files(&self.vm.pages).await?;
         let mut machine = self.spawn_machine(StartMode::Boot(&files))?;
         machine.initialize().await?;
+        self.devices.attach_memory(&machine, &self.settings)?;
         machine.hide_boot_files(layout).await?;
         Ok(machine)
     }
@@ -60,13 +58,14 @@ impl Launcher {
                 let mut machine =
                     spare_machine.map_or_else(|| self.spawn_machine(StartMode::Incoming), Ok)?;
                 machine.initialize().await?;
+                self.devices.attach_memory(&machine, &self.settings)?;
                 if let Some(layout) = layout {
                     machine.hide_boot_files(layout).await?;
                 }
                 machine
             }
         };
-        self.devices.load_pages(machine.pid).await?;
+        self.devices.load_pages().await?;
         if let Some(stream) = &state.stream {
             machine.load_state(stream).await?;
         }

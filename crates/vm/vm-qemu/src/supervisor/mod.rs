@@ -4,14 +4,14 @@ mod controller;
 mod copies;
 mod devices;
 mod discard;
-mod flush;
-mod fuse;
+mod faults;
 mod gateway;
 mod helper;
 mod launcher;
-mod preload;
+mod nbd;
 mod proxy;
 mod reboots;
+mod shared;
 mod watchdog;
 mod write_mode;
 mod writeback;
@@ -33,7 +33,6 @@ use tokio_util::sync::CancellationToken;
 
 use self::controller::Controller;
 use self::devices::Devices;
-pub(crate) use self::fuse::probe_fuse;
 use self::gateway::GatewaySupervisor;
 use self::launcher::Launcher;
 use crate::arguments::StartMode;
@@ -49,7 +48,7 @@ pub(crate) struct SupervisorConfig {
     pub(crate) restore_mode: RestoreMode,
 }
 
-/// One attempt to load the guest. Each has its own QEMU and devices, which cache restored pages.
+/// One attempt to load the guest. Each has its own QEMU and devices.
 struct Load {
     devices: Devices,
     cancellation: CancellationToken,
@@ -74,12 +73,15 @@ struct Supervisor {
 pub fn run_supervisor_process() -> io::Result<()> {
     let arguments: Vec<_> = std::env::args_os().collect();
     let arguments = arguments.last_chunk().cloned().unwrap_or_default();
-    flush::run_flush_if_requested(&arguments)?;
     watchdog::run_watchdog_if_requested(&arguments)?;
     gateway::run_gateway_if_requested(&arguments)?;
-    run_backend_process(MemoryBacking::File, |context| {
-        let config = serde_json::from_slice(arguments[0].as_encoded_bytes())?;
-        Ok(Box::new(Supervisor::start(config, context)?))
+    let config = serde_json::from_slice::<SupervisorConfig>(arguments[0].as_encoded_bytes());
+    let memory_backing = match config {
+        Ok(SupervisorConfig { restore_mode: RestoreMode::Lazy, .. }) => MemoryBacking::Anonymous,
+        _ => MemoryBacking::File,
+    };
+    run_backend_process(memory_backing, |context| {
+        Ok(Box::new(Supervisor::start(config?, context)?))
     })
 }
 

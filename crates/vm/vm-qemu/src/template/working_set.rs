@@ -13,7 +13,7 @@ use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::BootLayout;
 use crate::channel::Channel;
 use crate::machine::{Machine, create_memory_file, get_descriptor_path};
-use crate::pagemap::select_mapped_pages;
+use crate::pagemap::Pagemap;
 use crate::sparse::{list_allocated_pages, visit_chunks};
 
 fn copy_file(source: &File, target: File) -> io::Result<File> {
@@ -48,9 +48,6 @@ pub(super) async fn record_working_set(
         () = machine.wait_for_exit() => return Err(io::Error::other("QEMU has exited")),
     }
     let memory_path = fs::read_link(get_descriptor_path(&copies[0]))?;
-    select_mapped_pages(
-        machine.pid,
-        &memory_path.to_string_lossy(),
-        &list_allocated_pages(&files[0])?,
-    )
+    Pagemap::open(machine.pid, &memory_path.to_string_lossy())?
+        .select_mapped_pages(&list_allocated_pages(&files[0])?)
 }

@@ -1,8 +1,8 @@
 //! What a capture of a real guest holds, and how captures and a full host disk affect the guest.
 
-use std::fs::{self, File};
 use std::time::Duration;
 
+use sandplane_runtime_tokio::read_boot_clock;
 use tokio::time::timeout;
 
 use crate::guests::{run_shell, wait_for_guest};
@@ -69,12 +69,6 @@ async fn check_pending_output<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>
 
     let unstarted = driver.create_vm(&create_key(2), GUEST_SIZE.into()).await.unwrap();
     snapshot.restore(&*unstarted, Some(create_snapshot_id(1))).await.unwrap();
-    let descriptors = fs::read_dir(format!("/proc/{}/fd", machine.find_pids().await[1])).unwrap();
-    let is_memory = |path: &_| fs::read_link(path).is_ok_and(|it| it.ends_with("memory"));
-    // The kernel would write the memory back within 30 s.
-    for path in descriptors.map(|entry| entry.unwrap().path()).filter(is_memory) {
-        File::open(path).unwrap().sync_all().unwrap();
-    }
     let captured = capture(&*unstarted, 2, Some(1)).await;
     snapshot.apply_capture(&*captured).await;
     let restored = snapshot.start_vm(&*driver, &create_key(3)).await;
@@ -187,38 +181,33 @@ async fn check_failed_request<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>
     let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
     let write = |text| format!("echo {text} | dd of=/data oflag=direct conv=sync,notrunc bs=4096");
     run_shell(&*vm, &format!("{}; sync", write("old"))).await;
-    set_file_size_limit(machine.find_pids().await[1], Some(0));
-    let capture_stopped_guest = async {
-        let check_health = || {
-            timeout(Duration::from_secs(3), async {
-                for _ in 0..10 {
-                    call(&*vm, "GET", "/health", ()).await.unwrap();
-                }
-            })
+    let ([supervisor, qemu], command) = (machine.find_pids().await, write("new"));
+    if IS_LAZY {
+        // The supervisor blocks the request, and fails it when it stops the guest at the lease's end.
+        set_file_size_limit(supervisor, Some(0));
+        assert!(timeout(Duration::from_secs(5), run_shell(&*vm, &command)).await.is_err());
+        driver.set_lease(PERIOD, read_boot_clock());
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        snapshot.apply_capture(&*wait_for_guest(capture(&*vm, 1, None)).await).await;
+    } else {
+        set_file_size_limit(qemu, Some(0));
+        let capture_stopped_guest = async {
+            let check_health = || {
+                timeout(Duration::from_secs(3), async {
+                    for _ in 0..10 {
+                        call(&*vm, "GET", "/health", ()).await.unwrap();
+                    }
+                })
+            };
+            wait_until(async || check_health().await.is_err()).await;
+            capture(&*vm, 1, None).await
         };
-        wait_until(async || check_health().await.is_err()).await;
-        capture(&*vm, 1, None).await
-    };
-    let command = write("new");
-    tokio::select! {
-        _ = run_shell(&*vm, &command) => panic!("the write has succeeded"),
-        captured = capture_stopped_guest => snapshot.apply_capture(&*captured).await,
+        tokio::select! {
+            _ = run_shell(&*vm, &command) => panic!("the write has succeeded"),
+            captured = capture_stopped_guest => snapshot.apply_capture(&*captured).await,
+        }
     }
     let restored = snapshot.start_vm(&*driver, &create_key(2)).await;
     let read = "dd if=/data iflag=direct bs=4096 | head -n 1";
     wait_until(async || run_shell(&*restored, read).await == "new").await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
-async fn lazy_capture_does_not_depend_on_the_sync_program() {
-    let machine = QemuMachine::<true>::default();
-    let script = r#"mount --bind /bin/true /bin/sync && exec "$@""#;
-    let wrapper = ["/usr/bin/unshare", "--mount", "/bin/sh", "-c", script, "sh"];
-    let driver = machine.open_wrapped_driver(&wrapper).await;
-    let mut snapshot = get_template().await.clone();
-    let vm = snapshot.start_vm(&*driver, &create_key(1)).await;
-    fill_memory_page(&*vm, 0, 0xa7).await;
-    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
-    assert!(snapshot.pages[0].values().any(|page| page[..] == [0xa7; PAGE]));
 }

@@ -1,21 +1,23 @@
 //! Compares the captures of a busy guest with all of its memory and disk.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::process::{Signal, kill_process};
 use sandplane_lifecycle::VmKey;
 use sandplane_vm::{Device, MissingPages, PageSets, Vm};
+use sandplane_vm_qemu::QemuSettings;
 
 use crate::guests::{run_shell, serve_faults};
 use crate::machines::QemuMachine;
 use crate::support::*;
-use crate::template::{GUEST_SIZE, Snapshot, get_template, get_two_cpu_template};
+use crate::template::{GUEST_SIZE, Snapshot, get_settings, get_template, get_two_cpu_template};
 
 test_both_modes!(
-    captures_equal_the_guest_under_load => check_captures(Mode::default(), get_template().await),
-    captures_equal_the_guest_with_two_cpus => check_captures(Mode::default(), get_two_cpu_template().await),
+    captures_equal_the_guest_under_load => check_captures(Mode::default(), get_template().await, get_settings()),
+    captures_equal_the_guest_with_two_cpus => check_captures(Mode::default(), get_two_cpu_template().await, get_settings()),
 );
 
 const GENERATION_COUNT: u64 = 3;
@@ -117,8 +119,12 @@ async fn capture_generation<const IS_LAZY: bool>(
     assert_equal_contents(snapshot, &expected, &missing);
 }
 
-async fn check_captures<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>, template: &Snapshot) {
-    let driver = machine.open_qemu_driver().await;
+async fn check_captures<const IS_LAZY: bool>(
+    machine: QemuMachine<IS_LAZY>,
+    template: &Snapshot,
+    settings: QemuSettings,
+) {
+    let driver = machine.open_configured_driver(&[], settings).await;
     grant_lease(&*driver, PERIOD);
     let mut snapshot = template.clone();
     for key in (1..=GENERATION_COUNT).map(create_key) {
@@ -139,4 +145,47 @@ async fn check_captures<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>, temp
         }
         destroy_vm(&*driver, &key).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
+async fn lazy_captures_equal_the_guest_with_synchronous_write_protection() {
+    let settings = QemuSettings { is_write_protection_synchronous: true, ..get_settings() };
+    check_captures(QemuMachine::<true>::default(), get_two_cpu_template().await, settings).await;
+}
+
+/// The kernel closes a dying supervisor's descriptors before it kills QEMU.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
+async fn lazy_guest_gets_no_zeros_for_a_missing_page_when_its_supervisor_dies() {
+    let (machine, template) = (QemuMachine::<true>::default(), get_template().await);
+    let driver = machine.open_qemu_driver().await;
+    let vm = driver.create_vm(&create_key(1), GUEST_SIZE.into()).await.unwrap();
+    let (pager, pages) = (vm.get_pager().unwrap(), template.get_page_sets());
+    pager.mark_missing(MissingPages { pages, source: Bytes::new() }).await.unwrap();
+    let kill_supervisor = async {
+        pager.wait_for_fault(None).await.unwrap();
+        let [supervisor, qemu] = machine.find_pids().await;
+        let find_descriptor = |name: &str| {
+            let mut paths = fs::read_dir(format!("/proc/{qemu}/fd"))
+                .unwrap()
+                .flatten()
+                .map(|entry| entry.path());
+            paths.find(|path| {
+                fs::read_link(path).is_ok_and(|target| target.to_string_lossy().contains(name))
+            })
+        };
+        assert!(
+            find_descriptor("[userfaultfd]").is_some()
+                && find_descriptor("/dev/userfaultfd").is_none()
+        );
+        let memory = File::open(find_descriptor("sandplane-memory").unwrap()).unwrap();
+        let block_count = memory.metadata().unwrap().blocks();
+        kill_process(supervisor, Signal::KILL).unwrap();
+        wait_until(async || fs::read_link(format!("/proc/{qemu}/exe")).is_err()).await;
+        assert_eq!(memory.metadata().unwrap().blocks(), block_count);
+    };
+    let (result, ()) =
+        tokio::join!(vm.finish_restore(template.device_state.clone(), None), kill_supervisor);
+    assert!(result.is_err());
 }

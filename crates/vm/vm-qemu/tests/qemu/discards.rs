@@ -83,7 +83,7 @@ for request in BLKDISCARD, BLKZEROOUT:
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_trims_missing_pages_for_good() {
     let machine = QemuMachine::<true>::default();
     let driver = machine.open_qemu_driver().await;

@@ -179,7 +179,7 @@ pub(crate) async fn serve_faults<T>(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
@@ -225,7 +225,7 @@ async fn lazy_guest_runs_and_is_captured_while_pages_are_missing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_is_frozen_and_captured_while_a_disk_read_is_blocked() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
@@ -264,8 +264,8 @@ async fn lazy_guest_is_frozen_and_captured_while_a_disk_read_is_blocked() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
-async fn lazy_guest_reports_its_reads_of_preloaded_pages() {
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
+async fn lazy_guest_reports_its_reads_of_installed_pages() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
     let vm = template.start_vm(&*driver, &create_key(1)).await;
@@ -274,23 +274,6 @@ async fn lazy_guest_reports_its_reads_of_preloaded_pages() {
     let [restored, _] = template.get_page_sets();
     let read_count = vm.take_accessed_pages().await.unwrap().read[0].intersection_len(&restored);
     assert!((100..restored.len()).contains(&read_count), "{read_count} of {}", restored.len());
-}
-
-/// A read of QEMU's `/proc` files can wait for a writeback, which the supervisor has to serve.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
-async fn lazy_guest_answers_while_its_page_tables_cannot_be_read() {
-    let machine = QemuMachine::<true>::default();
-    let driver = machine.open_wrapped_driver(&["/usr/bin/unshare", "--mount"]).await;
-    let vm = get_template().await.start_vm(&*driver, &create_key(1)).await;
-    let ([supervisor, qemu], directory) = (machine.find_pids().await, tempfile::tempdir().unwrap());
-    let script = format!(r#"mkfifo "$0/fifo" && mount --bind "$0/fifo" /proc/{qemu}/maps"#);
-    let mut command = std::process::Command::new("nsenter");
-    command.args(["--mount", "--target", &supervisor.to_string(), "sh", "-c", &script]);
-    assert!(command.arg(directory.path()).status().unwrap().success());
-    for _ in 0..3 {
-        assert_eq!(run_shell(&*vm, "sleep 1; echo answer").await, "answer");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -15,7 +15,7 @@ macro_rules! test_both_modes {
             use super::*;
 
             #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-            #[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+            #[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
             async fn lazy() {
                 type Mode = crate::machines::QemuMachine<true>;
                 $test.await;

@@ -279,7 +279,7 @@ async fn halted_guest_without_boot_files_exits_between_captures() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_reboots_while_a_disk_read_is_blocked() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);
@@ -317,7 +317,7 @@ async fn frozen_guest_that_cannot_boot_is_not_captured() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_whose_boot_is_blocked_is_captured_with_its_disk() {
     let machine = QemuMachine::<true>::default();
     let driver = machine.open_qemu_driver().await;
@@ -329,7 +329,7 @@ async fn lazy_guest_whose_boot_is_blocked_is_captured_with_its_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_whose_boot_is_blocked_and_fails_is_not_captured() {
     let machine = QemuMachine::<true>::default();
     let driver = machine.open_qemu_driver().await;
@@ -378,7 +378,7 @@ async fn guest_that_hangs_in_its_boot_exits() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_guest_loads_its_boot_files_only_to_reboot() {
     let machine = QemuMachine::<true>::default();
     let (template, driver) = (get_template().await, machine.open_qemu_driver().await);

@@ -62,7 +62,7 @@ async fn full_host_disk_fails_an_eager_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs QEMU and FUSE; .ci/qemu runs it"]
+#[ignore = "needs QEMU and userfaultfd; .ci/qemu runs it"]
 async fn lazy_restore_that_waits_for_a_page_can_start_over() {
     let (machine, key) = (QemuMachine::<true>::default(), create_key(1));
     let template = get_template().await;
