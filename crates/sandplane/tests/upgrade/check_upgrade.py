@@ -116,7 +116,7 @@ Guests = Sequence[StandInGuest | LinuxGuest]
 
 
 def remove_obsolete_settings(cluster: Cluster, program: Path) -> None:
-    """Removes the key that CHANGELOG.md tells operators to remove, if `program` is the new build."""
+    """Removes the key that CHANGELOG.md names, if `program` is the new build."""
     for node in COORDINATORS if program == NEW else []:
         path = cluster.directory / f"nodes/coordinator-{node}/config.toml"
         path.write_text(re.sub(r"(?m)^accept_empty_store = .*\n", "", path.read_text()))
