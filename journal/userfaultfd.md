@@ -68,7 +68,8 @@ average of about 150 on 32 cores:
 | 1,000 direct reads of 4 KiB | 762, 384, 879 | 437, 16,505, 239 |
 
 The second run of the new path was about 20 times slower in every step, also in the second read, which has no fault. Its cause
-is not known. The first read takes 1.6 to 2.4 times the second, against a target of 1.3: that minor fault is the price of the
+is not known. Three further runs did not repeat it: first reads of 244, 241 and 240 ms, second reads of 119, 134 and 70 ms, and
+stalls of 43, 41 and 100 ms. The first read takes 1.6 to 3.4 times the second, against a target of 1.3: that minor fault is the price of the
 predictor's view. With a CRC over the data, `latency/first_touch_after_resume` measured 1.2 in one run. FUSE is deleted.
 
 Eager guests still work on copies. Their disk uses `O_DIRECT` and so survives a failed writeback, which the page store's files
