@@ -14,9 +14,9 @@ from .runner import wait_until
 NO_TIMELINE = "0-0000000000000000"
 
 
-def copy_store(cluster):
+def copy_store(cluster, name="new-store"):
     """Return a store that has a copy of all objects, and is not started yet."""
-    store = Node(cluster.directory, "new-store")
+    store = Node(cluster.directory, name)
     # A running store renames and removes files.
     cluster.store.process.send_signal(signal.SIGSTOP)
     shutil.copytree(cluster.store.data_directory, store.data_directory, dirs_exist_ok=True)
@@ -27,9 +27,9 @@ def copy_store(cluster):
     return store
 
 
-def start_store_copy(cluster):
+def start_store_copy(cluster, name="new-store"):
     """Like copy_store, but return once the store answers."""
-    store = copy_store(cluster)
+    store = copy_store(cluster, name)
     store.start_process()
     assert wait_until(lambda: send_request(store.port, "GET", "/").status, 30), "the copied store does not answer"
     return store

@@ -246,7 +246,9 @@ class FamilyClient:
         path = self.cluster.directory / f"{self.name}.img"
         path.write_bytes(data)
         flags = ("--disk-image", path, "--memory", DEVICE_BYTES, "--disk", DEVICE_BYTES)
-        result = self.cluster.run_cli("template", "build", self.name, *flags, *self.cluster.store_arguments, timeout=600)
+        result = self.cluster.run_cli(
+            "template", "build", self.name, *flags, *self.cluster.store_arguments, timeout=600
+        )
         self.record.write_event("template" if result.returncode == 0 else "template_error", error=result.stderr[-300:])
         self.template = replace_slots(EMPTY, 0, seeds) if result.returncode == 0 else None
 

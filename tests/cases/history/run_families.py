@@ -12,9 +12,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from family_client import FamilyClient, Record
+
 from harness import Cluster, Proxy, check_equal, check_that, map_concurrently, run_case, start_task, wait_until
 from harness.cluster import Node
-from harness.move_support import start_store_copy
+from harness.move_support import restart_replica, run_store_command, start_store_copy
 from harness.recovery_support import HostSupervisor, confirm_silent_hosts, get_problems
 
 COORDINATOR_FLAGS = "--suspect-timeout 5s --lease-duration 15s --host-lost-timeout 40s --sweep-interval 5s"
@@ -33,7 +34,7 @@ class Faults:
             host.stop_process()
             host.set_flag("--coordinators", ",".join(proxy.url for proxy in self.proxies))
         self.supervisor = HostSupervisor(cluster, 3600)
-        self.replica_count = 3
+        self.replica_count, self.store_count = 3, 1
 
     def _sleep(self, max_seconds: float) -> None:
         time.sleep(self.random.uniform(0, max_seconds))
@@ -150,21 +151,52 @@ class Faults:
         for node in former:
             node.stop_process()
 
-    def recover_from_old_bucket(self) -> None:
-        store = start_store_copy(self.cluster)
-        time.sleep(5)
-        self._stop_replicas()
-        for url in (store.url, self.cluster.store.url):
+    def _recover_after_refusal(self, outdated_store: Node) -> None:
+        for store in (outdated_store, self.cluster.store):
+            self._stop_replicas()
             for node in self.cluster.coordinators:
-                node.set_flag("--s3-endpoint", url)
+                node.set_flag("--s3-endpoint", store.url)
             self._start_recovery()
-            if url == store.url:
-                if wait_until(self._is_recovered, 12):
+            if store is outdated_store:
+                if wait_until(self._is_recovered, 10):
                     self.record.report_violation("old_bucket_accepted", "cluster", get_problems(self.cluster))
                 self.record.write_event("old_bucket", problems=get_problems(self.cluster))
-                self._stop_replicas()
-        store.stop_process()
-        shutil.rmtree(store.data_directory)
+        outdated_store.stop_process()
+        shutil.rmtree(outdated_store.data_directory)
+
+    def _copy_store(self) -> Node:
+        self.store_count += 1
+        return start_store_copy(self.cluster, f"store-{self.store_count}")
+
+    def recover_from_old_bucket(self) -> None:
+        store = self._copy_store()
+        time.sleep(5)
+        self._recover_after_refusal(store)
+
+    def move_bucket(self) -> None:
+        run_store_command(self.cluster, "seal")
+        former, self.cluster.store = self.cluster.store, self._copy_store()
+        self.cluster.store_arguments[1] = self.cluster.store.url
+        for node in (*self.cluster.coordinators, *self.cluster.hosts.values()):
+            self._sleep(1)
+            node.set_flag("--s3-endpoint", self.cluster.store.url)
+            if node in self.cluster.coordinators:
+                restart_replica(node)
+            else:
+                node.process.kill()
+        run_store_command(self.cluster, "open")
+        self.wait_until_calm()
+        self._sleep(5)
+        self._recover_after_refusal(former)
+
+    def drain_before_recovery(self) -> None:
+        host = self._choose_host()
+        self.cluster.set_draining(host.name, True)
+        self.lose_replicas()
+        wait_until(self._is_recovered, 150)
+        if not wait_until(lambda: self.cluster.is_host_drained(host.name), 90):
+            self.record.report_violation("drain_lost", host.name, self.cluster.get_host(host.name))
+        self.cluster.set_draining(host.name, False)
 
     def roll_back_disks(self) -> None:
         self._stop_replicas()
@@ -229,6 +261,11 @@ class Faults:
         wait_until(lambda: self.cluster.is_host_drained(host.name), 6)
         self.cluster.set_draining(host.name, False)
 
+    def remove_packs(self) -> None:
+        """A control outside the fault model: the run must fail."""
+        for path in self.cluster.list_objects(".pack")[::10]:
+            path.unlink(missing_ok=True)
+
     def slow_store(self) -> None:
         self.cluster.set_store_profile(put_latency="300ms", get_latency="200ms", error_probability=0.2)
         self._sleep(8)
@@ -237,7 +274,7 @@ class Faults:
 
 PROFILES = {
     "replay": "lose_replicas lose_unarchived_tail fail_store_in_recovery pause_host_in_recovery "
-    "continue_former_replicas recover_from_old_bucket roll_back_disks",
+    "continue_former_replicas recover_from_old_bucket roll_back_disks move_bucket drain_before_recovery",
     "witnesses": "interrupt_recovery restart_agent_in_recovery lose_host_in_recovery lose_unarchived_tail",
     "collection": "kill_leader pause_replica erase_cache crash_host slow_store drain_host",
     "caches": "pause_agent erase_cache damage_cache crash_host slow_store drain_host",
@@ -263,6 +300,17 @@ def inject_faults(faults: Faults, record: Record, names: list[str], seconds: flo
             print(f"{time.strftime('%T')} {name} took {now - start_time:.0f} s; {record.counts['read']} reads so far")
 
 
+def check_collection(cluster: Cluster, clients: list[FamilyClient]) -> None:
+    """Delete everything, and expect that no pack remains."""
+    call_api = clients[0].call_api
+    for snapshot in call_api("GET", "snapshots?limit=1000").json["snapshots"]:
+        call_api("DELETE", f"snapshots/{snapshot['name']}")
+    sessions = call_api("GET", "sessions?limit=1000").json["sessions"]
+    map_concurrently(lambda session: call_api("DELETE", f"sessions/{session['id']}"), sessions)
+    wait_until(lambda: not [it for it in cluster.list_objects(".pack") if "templates" not in it.name], 60, 1)
+    check_equal([it.name for it in cluster.list_objects(".pack") if "templates" not in it.name], [], "leaked packs")
+
+
 def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -> None:
     faults = Faults(cluster, record, options.seed)
     faults.wait_until_calm()
@@ -286,6 +334,8 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
     check_equal(list(filter(None, errors)), [], "errors of the clients")
     result = cluster.verify_fleet()
     check_that(result.returncode == 0, "fleet verify", result.stdout + result.stderr)
+    record.counts["store_deletes"] = cluster.call_store_admin("GET", "counters").json["delete_requests"]
+    check_collection(cluster, clients)
     check_equal([it.name for it in cluster.directory.glob("*.log") if "panicked" in it.read_text()], [], "panics")
 
 

@@ -67,12 +67,13 @@ impl Monitor {
     ) -> Result<(), Finding> {
         let Some(lost) = &mut truth.lost_record else { return Ok(()) };
         let record = record.filter(|record| record.exists());
-        let has_run = truth.last_run_id.is_some();
+        // A fork is saved before any VM of it has run.
+        let is_confirmed = truth.last_run_id.is_some() || lost.confirmed_id.is_some();
         let Some(record) =
             record.filter(|record| record.dead_reason() != Some(DeadReason::Deleted))
         else {
             require!(
-                lost.is_deleted || truth.may_be_deleted || !has_run,
+                lost.is_deleted || !is_confirmed,
                 P1,
                 "served_session_lost",
                 "it was not recovered"

@@ -108,8 +108,6 @@ pub(crate) struct SessionTruth {
     pub(crate) last_run_id: Option<VmId>,
     pub(crate) is_delete_committed: bool,
     pub(crate) spec_before_delete: Option<Arc<sandplane_lifecycle::SessionSpec>>,
-    /// Whether a former cluster, whose commands the monitor does not see, was asked to delete it.
-    pub(crate) may_be_deleted: bool,
     /// The snapshot from which the most recently activated VM was restored.
     pub(crate) base: Option<VerifiedSnapshot>,
     /// Set from the loss of the replicas until the session is recovered, and needs no consent.

@@ -113,16 +113,12 @@ fn restore_registers_a_template_that_followed_the_backup() {
 #[test]
 fn delete_is_kept_without_its_tombstone() {
     let get_dead_reason = async |script: &Script| {
-        let cluster = &script.cluster;
         script.create_idle_session(1).await;
         let backup = script.client.export_backup().await.unwrap();
         script.client.delete_session(&script.id, None).await.unwrap();
-        cluster.world().sleep(Duration::from_secs(15)).await;
-        cluster.store().remove_object(&script.find_key(|key| key.contains("/tombstones/")));
-        cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-        cluster.list_replicas().for_each(|node| cluster.start_node(node));
-        cluster.world().sleep(Duration::from_secs(15)).await;
-        cluster.restore_backup(backup);
+        script.cluster.world().sleep(Duration::from_secs(15)).await;
+        script.cluster.store().remove_object(&script.find_key(|key| key.contains("/tombstones/")));
+        script.cluster.restore_backup(backup);
         script.wait_for_state(|_| true).await;
         script.get_session().await.dead_reason
     };
@@ -293,6 +289,52 @@ fn restore_keeps_the_idle_timeout_of_an_unsaved_session() {
             script.accept_rollback().await.unwrap().idle_timeout_seconds
         };
         assert_result(None, get_recovered_timeout, Some(86_400));
+    }
+}
+
+/// A limit: only the archive records which VM a rollback gave up. A replay returns the value 4.
+#[test]
+fn import_prefers_a_given_up_vm_to_the_checkpoint_of_an_accepted_older_one() {
+    for is_discarded_vm_saved in [false, true] {
+        let read_recovered_value = async |script: &Script| {
+            let (cluster, store) = (&script.cluster, script.cluster.store());
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            let import_with_host = async |number| {
+                cluster.list_replicas().for_each(|node| cluster.kill_node(node));
+                cluster.start_node(Node::Host(number));
+                script.import_backup(backup.clone()).await;
+            };
+            script.resume_on_host(1).await.unwrap();
+            script.write_value(2).await;
+            cluster.kill_node(Node::Host(1));
+            script.import_backup(backup.clone()).await;
+            script.accept_rollback().await.unwrap();
+            script.write_value(3).await;
+            let mut hidden_key = None;
+            if is_discarded_vm_saved {
+                let id = script.save_checkpoint().await.saved_snapshot.unwrap().id.to_string();
+                let key = script.find_key(|key| key.contains(&id) && key.ends_with(".manifest"));
+                store.damage_object(hidden_key.insert(key), ObjectDamage::Missing);
+            }
+            cluster.kill_node(Node::Host(2));
+
+            store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
+            import_with_host(1).await;
+            script.wait_for_session_state(SessionState::Evicting).await;
+            script.accept_rollback().await.unwrap();
+            store.set_writes_denied(cluster.get_machine(Node::Host(1)), false);
+            assert_eq!(script.read_value().await, 2);
+            script.write_value(4).await;
+            script.save_checkpoint().await;
+
+            hidden_key.inspect(|key| store.repair_object(key));
+            import_with_host(2).await;
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            script.accept_rollback().await.unwrap();
+            script.read_value().await
+        };
+        assert_result(None, read_recovered_value, 3);
     }
 }
 
