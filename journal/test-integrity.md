@@ -1,5 +1,49 @@
 # Reviews of test changes
 
+## After release e5be025f
+
+This is an independent model review: the model wrote none of the product and none of these changes. It read the diffs of the simulator's monitor, of `swarm`, of the
+recovery, ordering and process tests, and of the Python cases named below. It wrote the restorations, which had no second review. Of the about 115
+[ported recovery cases](recovery-cases.md) it read only the two that were marked as weaker.
+
+### Weaker, and restored
+
+| Change | Restoration |
+|---|---|
+| After a replay, `served_session_lost` excused the loss of any session whose VM had never run. That includes a confirmed idle fork, and it also switched `saved_session_lost` off. | A session that was shown as saved must be recovered |
+| The same check had an exemption, `may_be_deleted`, that nothing set | Removed |
+| `delete_is_kept_without_its_tombstone` kept a restart of the replicas that belonged to the removed mechanism | It recovers at once |
+| The test of a checkpoint on an accepted older VM was replaced by one of the replay, but the importer still chooses among VMs | Ported to the importer, **where it fails**: the given-up VM replaces a confirmed checkpoint, after consent. e5be025f kept it, through the rollback hint. It takes the loss of the archive, so it is now a tested limit, and the manual names the lost checkpoint. |
+
+### Weaker, and not restored
+
+| Change | Verdict |
+|---|---|
+| 14 rare planted bugs are searched only by an ignored test, which CI does not run. The bounds of 11 rose from 1,000 to 3,000 seeds to 5,000, and six other bounds rose two- to fivefold. | **CI no longer shows that `swarm` catches them.** Each rule keeps a frequent bug. Run that test before a release. |
+| `r15_replica_marks_its_store` was removed | Its cause was not traced. `orderings/wrong_store.rs` still fails for any write but a challenge to a wrong store. |
+| Partition of 117 to 115 s, round trips of 50 to 25 s and of 9.5 to 3 s | **The promise was lowered, and the product is unchanged.** The last two cases now run their former controls. The first has 2 s more of observation. |
+| Four E2B cases assert the behavior that they reported as a bug | Limits. Each gained an assertion that nothing is lost or rolled back, but a fix would now fail it. |
+| Three tests of an idle timeout wait for the archive | A documented loss of the last update, which one test asserts |
+| The leader no longer adds the tombstones that 9804ebf omitted, and that test is gone | The mechanism is gone. Ported to the importer, the test finds the session `snapshot_corrupt` instead of `deleted`; no data is served. |
+| The simulated operator abandons a timeline if `open` misses a snapshot and any manifest was ever damaged | Too broad: it hides a wrong refusal in those seeds. Other seeds and the directed tests still fail for one. |
+| Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
+
+### As strict, or the mechanism is gone
+
+| Change | Verdict |
+|---|---|
+| `unbound_vm_can_run` is suspended for a session without consent while the former leases last | Required: a given-up host can still run its VM. `superseded_vm_can_run` stays on, and the sweep requires that the period ends. Only the importer has a planted bug for that wait. |
+| Keys under `archive/` may be deleted, and overwritten on a store without the condition | `archive_not_replayable` compares the replay every 2 s, in `swarm` only. It checks the commands, and only a recovery checks a base's contents. |
+| Objects of templates may be deleted, and a lender's objects are no leak | Replaced by `template_object_deleted` and `shared_object_deleted`, which use the monitor's own restores |
+| `needless_loss` excuses a VM with a lost page whose newer manifest is only in the wrong store | A true loss, and narrowly matched |
+| `good_copy_not_saved` dates a deferred drain at its VM's return; `collected_before_archive` compares the hash | Both were false alarms. The first follows the host's restart of its read-back. |
+| The hint tests, `r14_log_check_ignores_silent_hosts`, `r14_rollback_skips_unrecorded_capture`, the move record's test, two Python cases | The start, rollback and record hints and the move record are no longer written. The importer's search for captures keeps three tests. |
+| Two planted halves of `r14_resume_precedes_log_check`; `r14_discarded_capture_returns` only after an import | The orderings keep their assertions, and each bug is still caught once |
+| Store outages that spare `archive/` or hit only the host; waits for the archive in setups; the upgrade tests' `suspect_timeout`; the 24 sweeps before a second upload is collected | Setups that the new waits require, with the same assertions. Whole outages remain in `swarm` and `archive_waits.rs`. |
+| The tests of the hosts' store confirmation run on the importer; a written marker became `--abandon-timeline` | The same assertions |
+| The expected-failure seed of `good_copy_not_saved` was removed | Two directed tests replace it |
+| The late checkpoint in the history's checker, `rollback_to_damaged_snapshot`, the rollback's wait for its activation, the restore sweep in two forms | Stricter |
+
 ## The 23 tests that were loosened before release 9804ebf
 
 A model that wrote none of the code compared each former test with the code of d696891, and ran those under [Runs of this review](#runs-of-this-review).

@@ -1,5 +1,6 @@
 """The move to another bucket of the manual."""
 
+import os
 import shutil
 import signal
 import time
@@ -19,6 +20,7 @@ def copy_store(cluster, name="new-store"):
     store = Node(cluster.directory, name)
     # A running store renames and removes files.
     cluster.store.process.send_signal(signal.SIGSTOP)
+    os.waitpid(cluster.store.process.pid, os.WUNTRACED)
     shutil.copytree(cluster.store.data_directory, store.data_directory, dirs_exist_ok=True)
     cluster.store.process.send_signal(signal.SIGCONT)
     store.arguments = list(cluster.store.arguments)

@@ -1,6 +1,7 @@
 """A client that owns a family of sessions, forks, named snapshots and template builds, and checks each answer."""
 
 import collections
+import contextlib
 import json
 import random
 import threading
@@ -9,8 +10,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from harness import Cluster, check_that
+from harness import Cluster, check_that, wait_until
 from harness.cluster import Node
+from harness.data_support import invert_bytes
 from harness.network import Response
 
 SLOT_BYTES, SLOT_COUNT = 16384, 32
@@ -40,6 +42,7 @@ class Session:
     verified_at: float = field(default_factory=time.monotonic)
     is_saved: bool = False
     may_rewind: bool = False
+    is_lender: bool = False
 
     def mark_saved(self) -> None:
         self.versions, self.is_saved = self.versions[-1:], True
@@ -52,7 +55,7 @@ class Record:
         self.cluster, self.file, self.lock = cluster, open(path, "w", buffering=1), threading.Lock()  # noqa: SIM115
         self.counts: collections.Counter[str] = collections.Counter()
         self.former_replicas: list[Node] = []
-        self.is_calm = True
+        self.is_calm, self.damages_packs = True, False
         self.crashed_at: dict[str, float] = {}  # By host: the end of its latest loss of all VMs.
         self.witness_lost_at = 0.0  # The end of the latest fault after which any session may need consent.
         self.slot_seeds = {bytes(SLOT_BYTES)[:16]: 0}
@@ -121,6 +124,9 @@ class FamilyClient:
     def resume_session(self, session: Session) -> dict[str, Any]:
         path, deadline = f"sessions/{session.id}", time.monotonic() + RETRY_SECONDS
         refusal_count = 0
+        if self.random.random() < 0.5:
+            body = {"host": self.random.choice(list(self.cluster.hosts))}
+            self.cluster.call_api("POST", f"{path}/resume", body, 5)
         while time.monotonic() < deadline:
             response = self.call_api("POST", f"{path}/resume", {})
             if response.status == 200:
@@ -202,7 +208,21 @@ class FamilyClient:
             if state.get("state") == "idle" and not state["rollback_required"]:
                 session.mark_saved()
 
+    def damage_held_packs(self, session: Session) -> None:
+        """Damage the stored packs of a session whose VM has loaded all of its pages, and evict it."""
+        self.write_session(session)
+        self.save_session(session, "checkpoint")
+        state = self.verify_session(session)
+        for path in self.cluster.list_objects(f"%2Fsessions%2F{session.id}%2F"):
+            if path.suffix == ".pack":
+                with contextlib.suppress(FileNotFoundError):
+                    path.unlink() if self.random.random() < 0.5 else invert_bytes(path, path.stat().st_size // 2)
+                    self.record.write_event("pack_damaged", key=path.name, host=state["host"])
+        self.call_api("POST", f"sessions/{session.id}/evict", {"epoch": state["epoch"]})
+        wait_until(lambda: self.call_api("GET", f"sessions/{session.id}").json["state"] != "evicting", RETRY_SECONDS)
+
     def fork_session(self, session: Session) -> None:
+        session.is_lender = True
         ids = [self.create_name() for _ in range(self.random.randint(1, 2))]
         body = {"ids": ids, "idle": self.random.random() < 0.6}
         if self.call_api("POST", f"sessions/{session.id}/fork", body).status in (200, 201):
@@ -210,7 +230,7 @@ class FamilyClient:
             self.sessions.update({it: Session(it, session.versions[-1:], is_saved=True) for it in ids})
 
     def create_snapshot(self, session: Session) -> None:
-        name = self.create_name()
+        name, session.is_lender = self.create_name(), True
         body = {"name": name, "request_id": self.random.getrandbits(63)}
         if self.call_api("POST", f"sessions/{session.id}/snapshots", body).status in (200, 201):
             self.record.write_event("snapshot", session=session.id, name=name)
@@ -269,6 +289,7 @@ class FamilyClient:
                 (7, lambda: self.write_session(session)),
                 (5, lambda: self.save_session(session, "evict")),
                 (1, lambda: self.save_session(session, "checkpoint")),
+                (3 * (self.record.damages_packs and not session.is_lender), lambda: self.damage_held_packs(session)),
                 (2 * has_room, lambda: self.fork_session(session)),
                 (len(self.snapshots) < MAX_SNAPSHOTS, lambda: self.create_snapshot(session)),
                 (1.5 * (len(self.sessions) > 3), lambda: self.delete_session(session)),

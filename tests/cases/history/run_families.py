@@ -238,6 +238,9 @@ class Faults:
         shutil.rmtree(host.data_directory / "cache", ignore_errors=True)
         self.supervisor.excluded.clear()
 
+    def restart_agent(self) -> None:
+        self._choose_host().process.kill()
+
     def damage_cache(self) -> None:
         for path in (self._choose_host().data_directory / "cache").rglob("*"):
             try:
@@ -277,6 +280,7 @@ PROFILES = {
     "continue_former_replicas recover_from_old_bucket roll_back_disks move_bucket drain_before_recovery",
     "witnesses": "interrupt_recovery restart_agent_in_recovery lose_host_in_recovery lose_unarchived_tail",
     "collection": "kill_leader pause_replica erase_cache crash_host slow_store drain_host",
+    "pins": "pause_agent restart_agent kill_leader slow_store drain_host",
     "caches": "pause_agent erase_cache damage_cache crash_host slow_store drain_host",
 }
 
@@ -314,6 +318,7 @@ def check_collection(cluster: Cluster, clients: list[FamilyClient]) -> None:
 def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -> None:
     faults = Faults(cluster, record, options.seed)
     faults.wait_until_calm()
+    record.damages_packs = options.faults == "pins"
     clients = [FamilyClient(record, f"f{index}", f"{options.seed}-{index}", index % 4 == 3) for index in range(8)]
     stop_event = threading.Event()
 
@@ -327,7 +332,11 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
     errors = [task.result() for task in tasks] + map_concurrently(FamilyClient.audit_sessions, clients)
     time.sleep(12)  # Two sweeps.
     for host in cluster.hosts.values():
+        # Only a drained host is safe to erase.
+        cluster.set_draining(host.name, True)
+        check_that(wait_until(lambda host=host: cluster.is_host_drained(host.name), 90), f"{host.name} is drained")
         faults.erase_cache(host)
+        cluster.set_draining(host.name, False)
     faults.wait_until_calm()
     errors += map_concurrently(FamilyClient.audit_sessions, clients)
     errors += map_concurrently(FamilyClient.audit_catalog, clients)
