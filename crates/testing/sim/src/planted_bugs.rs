@@ -182,6 +182,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_partial_reported_as_full", P1, "damage_not_reported", 5000),
     expect_swarm("r22_rewrite_skips_clean_pages", P2, "good_copy_not_saved", 5000),
     expect_swarm("r22_rewrite_trusts_template", P2, "good_copy_not_saved", 5000),
+    expect_test("r22_rollback_is_verified_in_copy", "testing/sim/tests/orderings/damage.rs"),
     expect_test("r22_rollback_skips_verification", "testing/sim/tests/orderings/damage.rs"),
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
     expect_swarm("r23_age_omits_upload_time", P4, "max_unsaved_age_exceeded", 500),

@@ -21,7 +21,7 @@ use super::batches::Batch;
 use super::stream::OpenStream;
 use super::{check_host_admission, check_log_loss, find_sender, propose_host_command};
 use crate::controllers::leases::Heartbeat;
-use crate::controllers::recovery::store_move::remove_foreign_snapshots;
+use crate::controllers::recovery::store_move::remove_foreign_reports;
 use crate::node::Node;
 use crate::tombstones::record_lookups;
 
@@ -63,7 +63,7 @@ pub(super) async fn answer_request(
             HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
         }
         HostRequest::Report(mut reports, store) => {
-            remove_foreign_snapshots(node, &stream.identity, &mut reports, store);
+            remove_foreign_reports(node, &stream.identity, &mut reports, store);
             stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
             HostReply::Committed
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use sandplane_lifecycle::{SessionId, SessionState, SnapshotOrigin, VmEvent, VmSize};
 use sandplane_protocol::api::{CreateSession, ResumeSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
@@ -100,24 +101,46 @@ fn eviction_ends_within_the_settling_bound_after_store_throttling() {
 
 #[test]
 fn rollback_keeps_the_vm_that_holds_a_page_with_unreported_damage() {
-    roll_back_to_damaged_snapshot(None);
+    roll_back_to_damaged_snapshot(None, VerifiedStore::Cluster);
+}
+
+#[test]
+fn rollback_keeps_the_vm_if_its_host_verifies_an_intact_copy_of_the_bucket() {
+    roll_back_to_damaged_snapshot(None, VerifiedStore::Copy);
 }
 
 #[test]
 fn monitor_catches_a_rollback_without_verification() {
-    let run = || roll_back_to_damaged_snapshot(Some("r22_rollback_skips_verification"));
-    let message = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
-    assert!(message.contains("rollback_to_damaged_snapshot"), "{message}");
+    for (planted_bug, store) in [
+        ("r22_rollback_skips_verification", VerifiedStore::Cluster),
+        ("r22_rollback_is_verified_in_copy", VerifiedStore::Copy),
+    ] {
+        let run = || roll_back_to_damaged_snapshot(Some(planted_bug), store);
+        let message = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
+        assert!(message.contains("rollback_to_damaged_snapshot"), "{planted_bug}: {message}");
+    }
 }
 
-fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>) {
+/// The store of the rollback's host.
+#[derive(Clone, Copy, PartialEq)]
+enum VerifiedStore {
+    Cluster,
+    /// A copy from before the damage.
+    Copy,
+}
+
+fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>, store: VerifiedStore) {
+    let expected_event = match store {
+        VerifiedStore::Cluster => "DamagedRead",
+        VerifiedStore::Copy => "the host uses a copy of the object store",
+    };
     for key_part in ["/sessions/lazy/", "/templates/"] {
         let mut config = create_config();
         (config.cache_bytes, config.timeouts.idle_timeout) = (0, Duration::from_secs(300));
         (config.engine.frame_bytes, config.engine.pack_bytes) = (4096, 4096);
         // A restore would read a damaged pack of the working set without any verification.
         (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (0, 0);
-        run_script_with_bug(&config, planted_bug, &["DamagedRead"], async |script| {
+        run_script_with_bug(&config, planted_bug, &[expected_event], async |script| {
             let (cluster, client) = (&script.cluster, &script.client);
             let template = Some(register_template(script, TEMPLATE_BYTES).await.name);
             let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
@@ -133,6 +156,12 @@ fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>) {
             cluster.kill_node(Node::Host(2));
             let session = client.wait_for_session(&id, |session| session.rollback_required).await;
             let key = crate::host_disks::list_packs(script, key_part).pop().unwrap();
+            if store == VerifiedStore::Copy {
+                cluster.copy_store();
+                cluster.set_wrong_store(FIRST_HOST, true);
+                // The host has registered, and has not been challenged yet.
+                script.sleep(Duration::from_millis(100)).await;
+            }
             cluster.damage_object(&key, ObjectDamage::InvertedByte(10));
 
             let request = ResumeSession {
@@ -140,7 +169,11 @@ fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>) {
                 epoch: Some(session.unwrap().epoch),
                 host: None,
             };
-            client.resume_session(&id, &request).await.unwrap_err();
+            let correct_endpoint = async {
+                script.sleep(Duration::from_secs(10)).await;
+                cluster.set_wrong_store(FIRST_HOST, false);
+            };
+            join(client.resume_session(&id, &request), correct_endpoint).await.0.unwrap_err();
             cluster.start_node(Node::Host(2));
             client.wait_for_session(&id, |session| session.binding.is_some()).await.unwrap();
             let guest = client.open_guest(&id);

@@ -38,24 +38,33 @@ pub(crate) fn get_announced_store_id(node: &Node, state: &ClusterState) -> Optio
     state.store_id().filter(|_| !may_move)
 }
 
-/// Drops the reports of snapshots that may be in a former store or a copy. `sender` repeats them, and
-/// they count once its `store` has the current marker and is known to be no copy. After a restore the
+/// Drops the reports that are only true of the store of `sender`, if that may be a former store or a copy:
+/// a stored snapshot, and a rollback's restore that vouches for the saved one. `sender` repeats them, and
+/// they count once its `store` has the current marker and is known to be no copy. After a recovery the
 /// hosts must also have confirmed the store, because a recorded snapshot retires an adopted VM.
-pub(crate) fn remove_foreign_snapshots(
+pub(crate) fn remove_foreign_reports(
     node: &Arc<Node>,
     sender: &HostIdentity,
     reports: &mut Vec<VmReport>,
     store: Option<ConfirmedStore>,
 ) {
-    let is_foreign = |store: ConfirmedStore| {
+    let is_foreign = store.map(|store| {
         let store_id = node.read(|state| get_announced_store_id(node, state));
         store_id.is_none_or(|id| id > store.id) || !check_host_store(node, sender, &store)
-    };
-    if (store.is_some_and(is_foreign)
-        || node.read(ClusterState::get_unconfirmed_store_id).is_some())
+    });
+    if (is_foreign == Some(true) || node.read(ClusterState::get_unconfirmed_store_id).is_some())
         && !is_bug_planted("r15_former_store_snapshot_is_recorded")
     {
         reports.retain(|report| !matches!(report.event, VmEvent::SnapshotStored(_)));
+    }
+    if is_foreign != Some(false) && !is_bug_planted("r22_rollback_is_verified_in_copy") {
+        // This replica can lag behind the sender's assignments, so an unknown VM may be a rollback's.
+        reports.retain(|report| {
+            report.event != VmEvent::Restored
+                || node
+                    .read(|state| state.get_session(&report.session))
+                    .is_some_and(|session| session.is_starting_without_verification(report.vm))
+        });
     }
 }
 

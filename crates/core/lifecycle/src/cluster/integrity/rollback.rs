@@ -5,7 +5,7 @@
 //! on any report of damage.
 
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, Integrity, Refusal, RulesVersion, SavedSnapshot, Session};
+use crate::{ClusterState, Integrity, Refusal, RulesVersion, SavedSnapshot, Session, VmId};
 
 impl Session {
     /// After a recovery, a host that is away can have a VM without a record.
@@ -19,6 +19,12 @@ impl Session {
         epoch.is_some()
             && epoch == self.extension().integrity.verified_rollback_epoch
             && self.may_have_former_vm()
+    }
+
+    /// Returns whether `vm` is its starting VM, and its host need not verify the saved snapshot.
+    pub fn is_starting_without_verification(&self, vm: VmId) -> bool {
+        self.starting.as_ref().is_some_and(|starting| starting.placement.vm == vm)
+            && !self.is_verified_rollback()
     }
 
     /// Returns whether its starting VM is restored, and is activated by the verdict on its snapshot.
