@@ -122,5 +122,10 @@ The test had grown to about 100 core-minutes. A measurement of seeds 0 to 119 fo
 The other 67 took 14 core-minutes, with the last catch at seed 49. Deleting the rare bugs was rejected: most have no scripted test that enables them, and
 they are the only measure of what a long sweep can see. Recording a catching seed for each was rejected too, since any new draw in the plan voids it.
 
-`r15_replica_marks_its_store` had the bound 200, but changed the result of none of 400 seeds. Probably the hosts' challenge now stops what its
-false marker allowed; that was not traced. It is removed, and `orderings/wrong_store.rs` still runs nodes with a wrong store.
+`r15_replica_marks_its_store` had the bound 200, but changed the result of none of 400 seeds, and was removed by mistake. Every wrong store of `swarm` has
+its own address, so its nodes must also pass a challenge, which a false marker does not help. A volume that is unmounted behind the recorded address
+causes no challenge, and the marker is then the only guard. `orderings/wrong_store.rs` scripts that: with the bug, an eviction ends with its snapshot on
+the wrong volume. `swarm` has no such fault.
+
+No planted bug failed `fenced_writer_archived`. The fence has two parts, and each now has one: the opening segment (`r29_recovery_skips_fence`, caught by seed 9)
+and the check for a trimmed key (`r29_trimmed_key_counts_as_archived`, seed 59).

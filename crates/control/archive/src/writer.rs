@@ -193,7 +193,7 @@ impl Archive {
                 .await?
                 .is_some_and(|last| last.get_first_retained_sequence() <= end.position.sequence),
         };
-        if !is_retained {
+        if !is_retained && !is_bug_planted("r29_trimmed_key_counts_as_archived") {
             record_coverage("archive_segment_not_retained");
             return Err(ArchiveError::Conflict);
         }

@@ -67,6 +67,8 @@ fn planted_recovery_bugs_are_found() {
         (IMPORT, "r16_collects_newest_capture", "newest_capture_deleted", 400),
         (IMPORT, "r14_restored_session_is_current", "answered_writes_not_saved", 50),
         (IMPORT, "r14_restore_ignores_old_leases", "unbound_vm_can_run", 50),
+        (REPLAY, "r29_recovery_skips_fence", "fenced_writer_archived", 200),
+        (REPLAY, "r29_trimmed_key_counts_as_archived", "fenced_writer_archived", 1200),
     ] {
         let find_catch =
             |report: RunReport| match report.violations.iter().any(|it| it.rule == rule) {

@@ -11,7 +11,7 @@ use sandplane_protocol::api::CreateSession;
 use sandplane_runtime_sim::StoreEvent;
 use sandplane_sim::{ClusterSimulation, Fault, FaultKind, Node, RunOptions, inject_faults};
 
-use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script};
+use crate::script::{FIRST_HOST, LONG_DELAY, create_config, run_script, run_script_with_bug};
 
 const REPLICAS: [Node; 3] = [Node::Replica(1), Node::Replica(2), Node::Replica(3)];
 
@@ -126,5 +126,42 @@ fn host_with_the_wrong_store_is_unhealthy_before_it_has_any_work() {
             cluster.set_wrong_store(Node::Host(2), is_wrong);
             script.wait_until("the host's health changes", || get_health() == expected).await;
         }
+    });
+}
+
+#[test]
+fn eviction_waits_while_the_store_at_the_recorded_address_is_empty() {
+    evict_into_emptied_store(None);
+}
+
+#[test]
+fn marker_in_an_emptied_store_ends_the_eviction() {
+    let run = || evict_into_emptied_store(Some("r15_replica_marks_its_store"));
+    let message = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
+    assert!(message.contains("the snapshot is only in the emptied store"), "{message}");
+}
+
+/// No address changes if the store's volume is unmounted, so no node is challenged, and only the marker
+/// tells the two volumes apart.
+fn evict_into_emptied_store(planted_bug: Option<&'static str>) {
+    run_script_with_bug(&create_config(), planted_bug, &[], async |script| {
+        let store = script.cluster.store();
+        let take_objects = || {
+            Vec::from_iter(store.list_keys().into_iter().map(|key| {
+                let data = store.get_object(&key).unwrap();
+                store.remove_object(&key);
+                (key, data)
+            }))
+        };
+        let volume = take_objects();
+        script.start_eviction().await;
+        script.sleep(LONG_DELAY).await;
+        let state = script.get_session().await.state;
+        take_objects();
+        for (key, data) in volume {
+            store.insert_object(&key, data);
+        }
+        assert_eq!(state, SessionState::Evicting, "the snapshot is only in the emptied store");
+        script.check_saved_contents().await;
     });
 }

@@ -171,6 +171,9 @@ impl<'a> Replayer<'a> {
             _ => generate_timeline(node, latest_timeline),
         };
         commit_timeline(node, &state, timeline, addresses, BindingBasis::Replay).await?;
+        if is_bug_planted("r29_recovery_skips_fence") {
+            end.position.timeline = timeline;
+        }
         while end.position.timeline < timeline {
             check_seal(&state, &end)?;
             end = match archive.open_timeline(Some(&end), timeline).await {

@@ -19,7 +19,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::StoreError;
 use sandplane_snapshot::{SnapshotEngine, StallError};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::store_move::{is_address_changed, may_majority_have_moved};
 use super::store_witnesses::{
@@ -182,6 +182,10 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
     let mut basis = BindingBasis::Marker;
     if !has_marker(state.store_id()).await? {
         end_move_check();
+        if let Some(id) = state.store_id().filter(|_| is_bug_planted("r15_replica_marks_its_store"))
+        {
+            return Ok(engine.write_cluster_marker(id).await?);
+        }
         let is_abandoned = match state.get_source_store_id() {
             Some(timeline) => state.is_timeline_abandoned(timeline),
             None => node.config.abandoned_timeline.is_some(),
