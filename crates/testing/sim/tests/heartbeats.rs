@@ -113,8 +113,9 @@ fn is_lease_renewed(seed: u64, planted_bug: Option<&'static str>) -> bool {
         let timeouts = Timeouts::default();
         let client = cluster.create_client(cluster.client_runtime());
         let session = client.create_default_session().await.unwrap();
-        // The upload must be the only request in the outage, so earlier ones end first.
-        world.sleep(SECOND).await;
+        // The upload must be the only request in the outage, so earlier ones end first. The seeds put the
+        // partition's end at each phase of the heartbeat interval.
+        world.sleep(SECOND + timeouts.heartbeat_interval() * seed as u32 / 20).await;
         cluster.store().set_available(false);
         client.evict_session(&session.id, session.epoch).await.unwrap();
         world.sleep(3 * SECOND).await;
