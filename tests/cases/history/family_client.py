@@ -139,7 +139,9 @@ class FamilyClient:
                     self.record.report_violation("session_lost", session.id, state)
                 raise SessionLostError
             if response.json.get("code") == "rollback_required" and (self.consents_during_faults or refusal_count > 3):
-                if self.record.is_calm and not has_crashed and self.record.witness_lost_at < session.verified_at:
+                # A resume can have started a VM on a host that crashed before the first read.
+                last_loss_time = max([self.record.witness_lost_at, *self.record.crashed_at.values()])
+                if self.record.is_calm and last_loss_time < session.verified_at:
                     self.record.report_violation("needless_consent", session.id, state)
                 # A consent gives up nothing while the VM's host is present.
                 session.may_rewind |= has_crashed or refusal_count <= 3
