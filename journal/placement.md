@@ -133,6 +133,8 @@ The unnamed candidate can still resolve to such a host in a burst that fills the
 
 `fleet-roll --reduced` became bimodal with this change: on 3 of 16 seeds the cold p50 is 0.48 to 0.65 s in the wave, against at most 0.24 s on the same seeds before.
 My first guesses were wrong: no host had a lease penalty, and both builds spread their VMs alike. Restores slow down on all hosts within a second of the drain.
-With the drain at 50 s instead of 10 s, twelve seeds give a cold p90 of 0.19 to 0.32 s, against 0.21 to 0.33 s before. Inferred: a draining host that has made no
-bulk read since the free warm-up takes the rate of a full store as its bulk window's baseline, and its read-back then does not yield. Placement only decides
-which hosts have made such a read. A real host that is drained just after its agent's start has the same weakness.
+With the drain at 50 s instead of 10 s, twelve seeds give a cold p90 of 0.19 to 0.32 s, against 0.21 to 0.33 s before. I then inferred a baseline that was measured on a full store, which was wrong too.
+
+A trace of the bulk window showed a draining host with a size of 128 and 50 reads in flight. The window had grown while the store was fast, and the host then read
+one range at a time without a second's pause. So it never restarted, and a round of 128 reads never ended. Placement only decides which hosts have such a trickle.
+The size now falls to twice the reads that were in flight in the last second.

@@ -72,6 +72,8 @@ pub(super) struct CongestionWindow {
     /// Reads that started before this time do not show the effect of the latest decrease.
     decreased_at: Instant,
     last_active_at: Instant,
+    /// The start of the interval of [`Self::record_use`], and the most reads in flight since.
+    peak_use: (Instant, u32),
     throttling: Option<Throttling>,
 }
 
@@ -117,6 +119,7 @@ impl CongestionWindow {
             small_read_count: 0,
             decreased_at: Instant::default(),
             last_active_at: Instant::default(),
+            peak_use: Default::default(),
             throttling: None,
         }
     }
@@ -137,6 +140,17 @@ impl CongestionWindow {
             self.round = Round::default();
         }
         self.last_active_at = now;
+    }
+
+    /// Records that `read_count` bulk reads are in flight. A size that a host has not used for a while says
+    /// nothing about the store, and its rounds would be too long to shrink it.
+    pub(super) fn record_use(&mut self, now: Instant, read_count: u32) {
+        let (start, peak_count) = &mut self.peak_use;
+        *peak_count = read_count.max(*peak_count);
+        if now - *start > IDLE_TIMEOUT {
+            self.size = self.size.min(RESTART_SIZE.max(2.0 * f64::from(*peak_count)));
+            self.peak_use = (now, read_count);
+        }
     }
 
     /// Records a bulk read whose body arrived in too few round trips to show a rate.
@@ -260,6 +274,17 @@ mod tests {
             window.get_size()
         };
         body_millis.iter().map(run_round).collect()
+    }
+
+    #[test]
+    fn size_falls_to_twice_its_use() {
+        for (read_count, expected_size) in [(1, RESTART_SIZE), (10, 20.0), (100, 128.0)] {
+            let mut window = CongestionWindow { size: 128.0, ..CongestionWindow::new(128) };
+            window.record_use(Instant::default() + IDLE_TIMEOUT, read_count);
+            assert_eq!(window.get_size(), 128.0);
+            window.record_use(Instant::default() + 2 * IDLE_TIMEOUT, 1);
+            assert_eq!(window.get_size(), expected_size);
+        }
     }
 
     #[test]

@@ -135,6 +135,7 @@ impl BulkWindow {
         self.update_state(|state| {
             state.congestion.record_activity(self.runtime.now(), state.slot_count == 0);
             state.slot_count += 1;
+            state.congestion.record_use(self.runtime.now(), state.slot_count);
         });
         let mut slot = BulkSlot { window: self, queue, units, started_at: None, _permit };
         while let Some(start) = self.claim_start(queue) {
