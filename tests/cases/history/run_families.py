@@ -129,6 +129,37 @@ class Faults:
         wait_until(lambda: confirm_silent_hosts(self.cluster, [host.name]) or self._is_recovered(), 90, 0.5)
         self.supervisor.excluded.clear()
 
+    def return_given_up_host(self) -> None:
+        """The host keeps its VMs, and returns when some clients have accepted a rollback without it."""
+        host = self._choose_host()
+        self.record.witness_lost_at = float("inf")
+        self.supervisor.excluded.add(host.name)
+        self.cluster.set_store_profile(put_latency="1s")
+        time.sleep(2)
+        self._stop_replicas()
+        host.stop_process()
+        self.cluster.set_store_profile()
+        self._start_recovery()
+        wait_until(lambda: confirm_silent_hosts(self.cluster, [host.name]) or self._is_recovered(), 90, 0.5)
+        time.sleep(self.random.choice((2, 20)))
+        if self.random.random() < 0.5:
+            self._stop_replicas()
+            self._start_recovery()
+        self.supervisor.excluded.clear()
+
+    def disturb_recovery(self) -> None:
+        self.record.witness_lost_at = float("inf")
+        self.lose_unarchived_tail()
+        self.cluster.set_store_profile(put_latency="300ms")
+        for _ in range(4):
+            self._sleep(1.5)
+            node = self.random.choice([*self.cluster.coordinators, *self.cluster.hosts.values()])
+            node.process.kill()
+            if node in self.cluster.coordinators:
+                node.stop_process()
+                node.start_process("--restore-cluster", self.cluster_id)
+        self.cluster.set_store_profile()
+
     def continue_former_replicas(self) -> None:
         former, nodes = self.cluster.coordinators, []
         for node in former:
@@ -278,7 +309,8 @@ class Faults:
 PROFILES = {
     "replay": "lose_replicas lose_unarchived_tail fail_store_in_recovery pause_host_in_recovery "
     "continue_former_replicas recover_from_old_bucket roll_back_disks move_bucket drain_before_recovery",
-    "witnesses": "interrupt_recovery restart_agent_in_recovery lose_host_in_recovery lose_unarchived_tail",
+    "witnesses": "interrupt_recovery restart_agent_in_recovery lose_host_in_recovery lose_unarchived_tail "
+    "return_given_up_host disturb_recovery",
     "collection": "kill_leader pause_replica erase_cache crash_host slow_store drain_host",
     "pins": "pause_agent restart_agent kill_leader slow_store drain_host",
     "caches": "pause_agent erase_cache damage_cache crash_host slow_store drain_host",
@@ -318,7 +350,7 @@ def check_collection(cluster: Cluster, clients: list[FamilyClient]) -> None:
 def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -> None:
     faults = Faults(cluster, record, options.seed)
     faults.wait_until_calm()
-    record.damages_packs = options.faults == "pins"
+    record.damages_packs = options.damage_packs
     clients = [FamilyClient(record, f"f{index}", f"{options.seed}-{index}", index % 4 == 3) for index in range(8)]
     stop_event = threading.Event()
 
@@ -364,6 +396,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("seconds", type=float)
 parser.add_argument("--seed", type=int, default=0)
 parser.add_argument("--faults", default="replay", help=f"one of {list(PROFILES)}, or names of faults")
+parser.add_argument("--damage-packs", action="store_true", help="damage the packs that a VM holds, and evict it")
 parser.add_argument("--host-flags", default="")
 parser.add_argument("--output-directory", type=Path, required=True)
 arguments = parser.parse_args()
