@@ -49,7 +49,7 @@ fn check_sweep(run_plan: RunPlan, expected_coverage: &[&str]) {
 
 #[test]
 fn restore_loses_no_saved_snapshot_and_no_vm() {
-    check_sweep(REPLAY, &["recovery_is_exact", "recovery_lacks_witness"]);
+    check_sweep(REPLAY, &["recovery_is_exact", "recovery_lacks_witness", "vm_started_in_tail"]);
 }
 
 #[test]

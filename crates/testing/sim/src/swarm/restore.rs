@@ -22,6 +22,9 @@ use super::{Plan, STARTUP_TIMEOUT};
 use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
 
 const MAX_RESTORE_COUNT: u64 = 3;
+/// One of this many seeds resumes a session just before each replay.
+const TAIL_SEED_INTERVAL: u64 = 4;
+const TAIL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Replaces all replicas with ones that start from a backup.
@@ -33,17 +36,26 @@ impl Plan {
     /// The monitor checks that no recovery loses a saved snapshot, a VM that still exists, a
     /// parameter of a session or a delete.
     pub fn run_with_restore(&self, options: &RunOptions) -> RunReport {
-        self.run_with_recoveries(options, Cluster::restore_backup)
+        let has_tail = self.seed.is_multiple_of(TAIL_SEED_INTERVAL);
+        self.run_with_recoveries(options, Cluster::restore_backup, has_tail)
     }
 
     /// Like [`Self::run_with_restore`], and the archived log is lost with the replicas. It has no forks,
     /// because only that log has the catalog.
     pub fn run_with_import(&self, options: &RunOptions) -> RunReport {
-        Self { has_family: false, ..self.clone() }
-            .run_with_recoveries(options, Cluster::import_backup)
+        Self { has_family: false, ..self.clone() }.run_with_recoveries(
+            options,
+            Cluster::import_backup,
+            false,
+        )
     }
 
-    fn run_with_recoveries(&self, options: &RunOptions, restore: RestoreBackup) -> RunReport {
+    fn run_with_recoveries(
+        &self,
+        options: &RunOptions,
+        restore: RestoreBackup,
+        has_tail: bool,
+    ) -> RunReport {
         let mut config = self.cluster.clone();
         // Recovery assumes that no request of the lost replicas arrives after their leases expired.
         config.network.max_late_delay =
@@ -76,6 +88,9 @@ impl Plan {
                     self.delete_any_session(cluster, &operator, &mut rng).await;
                     if !are_former_replicas_stopped && rng.random() {
                         former_writers.extend(spawn_former_writer(cluster, &mut rng).await);
+                    }
+                    if has_tail {
+                        resume_in_tail(cluster, &operator).await;
                     }
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
@@ -190,6 +205,31 @@ impl Plan {
         let _ = join(disturb, runtime.timeout(self.duration, accept)).await;
         cluster.repair_objects();
     }
+}
+
+/// Starts a VM whose commands are not archived, so that a replay can learn of it only from its host.
+async fn resume_in_tail(cluster: &Cluster, client: &Client) {
+    let set_archive_stalled = |is_stalled| {
+        for replica in cluster.list_replicas() {
+            cluster.store().set_writes_denied(cluster.get_machine(replica), is_stalled);
+        }
+    };
+    let resume = async {
+        let sessions = client.list_all_sessions(&Default::default()).await.ok()?;
+        let Session { id, epoch, .. } = sessions.into_iter().find(|session| {
+            matches!(session.state, SessionState::Active | SessionState::Idle)
+                && !session.rollback_required
+                && !Family::is_member(&session.id)
+        })?;
+        client.evict_session(&id, epoch).await.ok()?;
+        client.wait_for_session(&id, |session| session.state == SessionState::Idle).await.ok()?;
+        set_archive_stalled(true);
+        client.open_guest(&id).write(Device::Disk, 0, vec![8; 10].into()).await.ok()
+    };
+    if let Ok(Some(_)) = cluster.operator_runtime().timeout(TAIL_TIMEOUT, resume).await {
+        record_coverage("vm_started_in_tail");
+    }
+    set_archive_stalled(false);
 }
 
 fn check_admission(cluster: &Cluster) -> Result<(), String> {
