@@ -69,9 +69,32 @@ silence of every host that saw a later command. A recovery never skips a segment
 
 ## The importer and the catalog
 
-With forks enabled, 12 of the import sweep's first 60 seeds failed, nearly all because a fork without a snapshot of its own, or a named snapshot, exists only in the log. In one, such a fork's
-VM was destroyed with unsaved writes; that was not analysed. Later runs also showed a fork recovered under its template's first name. The importer is for releases without
-a catalog and for a damaged archive, so its sweep has no forks, and `docs/recovery.md` states the loss.
+With forks enabled, 13 of the import sweep's first 60 seeds failed, of the 16 that have a family. The causes, with those of later seeds:
+
+| Cause | Decision |
+|---|---|
+| A fork that the backup lacks has no object of its own | Lost, unless a host reports its VM. See below. |
+| Such a fork's VM was adopted without a saved snapshot, so the VM's exit before its upload lost the fork | Fixed. The VM's page source is the inherited snapshot, and the adoption records it. An eagerly restored VM names none. |
+| A name that the backup lacks | Lost |
+| A build that the backup lacks is recovered under its template's name, not its suffixed key | The monitor compares the build's size and snapshot. |
+| The backup has a create from a name that had not completed (seeds 240 and 649) | The import drops it like any incomplete create. |
+| A client continues on an eagerly restored fork's VM, whose base no record has (seed 856) | Correct: the VM holds every page. The monitor had required that base in the archive. |
+
+Reading the code showed one more: a rollback to an adopted VM compared the id of the parent's capture with the fork's own.
+
+**Why the rest cannot be recovered.** A fork call and the naming of a snapshot write the parent's checkpoint and its lender mark, and nothing else outside the
+log. Neither object has the child's id or the name, and the snapshot hint is written only by a session's own upload. So two histories that differ
+only in those ids leave the same objects outside the archive, and no importer can tell them apart. One object for each child and name would, but it adds up to one PUT for each child to every
+fork, and is a second copy of the log. For the same reason a name that was deleted or replaced after the backup returns as the backup has it.
+
+The sweep accepts exactly that loss: a name, or an inherited snapshot, that the restored backup lacks. It fails if any object of one is deleted afterwards,
+or if such a fork's VM is destroyed with contents other than the inherited ones.
+
+An earlier run, of uncommitted code, once reported a fork's VM as destroyed with unsaved writes. Its seed was not recorded, and it has not been reproduced: not in 288 seeds with a family
+and this check, nor in 150 at the commit that had turned forks off, where nearly every run ends at the first lost fork.
+
+Seeds 763 and 861 fail in the bucket move of the fault injector: the open is refused because the store lacks the seal. In 763 the timeline was sealed after the import, before the new
+archive had its first segment. That is not fixed.
 
 ## Switches
 

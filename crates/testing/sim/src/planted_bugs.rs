@@ -203,6 +203,7 @@ const CATALOG: &[PlantedBug] = &[
     ),
     expect_swarm("r35_collects_by_owner", P1, "shared_object_deleted", 100),
     expect_swarm("r35_entry_forgets_ancestors", P1, "shared_object_deleted", 200),
+    expect_test("r35_adoption_forgets_inherited_snapshot", "testing/sim/tests/recovery/forks.rs"),
     expect_test("r35_import_forgets_lenders", "testing/sim/tests/recovery/forks.rs"),
     expect_swarm("r35_snapshot_loses_template", P1, "template_object_deleted", 400),
     expect_swarm("r36_entry_takes_earlier_snapshot", P5, "fork_lacks_write", 100),

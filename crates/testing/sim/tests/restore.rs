@@ -54,7 +54,15 @@ fn restore_loses_no_saved_snapshot_and_no_vm() {
 
 #[test]
 fn import_loses_no_saved_snapshot_and_no_vm() {
-    check_sweep(IMPORT, &["delete_after_backup_recovered", "session_after_backup_recovered"]);
+    check_sweep(
+        IMPORT,
+        &[
+            "delete_after_backup_recovered",
+            "fork_snapshot_recovered",
+            "import_lacks_fork",
+            "session_after_backup_recovered",
+        ],
+    );
 }
 
 #[test]
@@ -67,6 +75,7 @@ fn planted_recovery_bugs_are_found() {
         (IMPORT, "r16_collects_newest_capture", "newest_capture_deleted", 400),
         (IMPORT, "r14_restored_session_is_current", "answered_writes_not_saved", 50),
         (IMPORT, "r14_restore_ignores_old_leases", "unbound_vm_can_run", 50),
+        (IMPORT, "r35_import_forgets_lenders", "shared_object_deleted", 60),
         (REPLAY, "r29_recovery_skips_fence", "fenced_writer_archived", 200),
         (REPLAY, "r29_trimmed_key_counts_as_archived", "fenced_writer_archived", 1200),
     ] {

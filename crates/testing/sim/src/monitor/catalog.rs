@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sandplane_lifecycle::{
-    CatalogCommand, Command, DeadReason, LogIndex, Outcome, Session, SessionId, SnapshotId,
-    Template,
+    CatalogCommand, ClusterState, Command, DeadReason, LogIndex, Outcome, Session, SessionId,
+    SnapshotId, SnapshotName, Template,
 };
 use sandplane_testpoint::record_coverage;
 
@@ -21,6 +21,12 @@ pub(crate) struct CatalogTruth {
     entries: BTreeMap<LogIndex, VerifiedSnapshot>,
     /// Every session of which an entry was created.
     parents: BTreeSet<SessionId>,
+    /// The named snapshots of the lost clusters that the latest restored backup lacks.
+    unbacked_snapshots: BTreeMap<SnapshotName, VerifiedSnapshot>,
+    /// The names that the latest import has lost.
+    pub(crate) lost_names: BTreeSet<SnapshotName>,
+    /// The objects of the forks and names that any import has lost. They must never be deleted.
+    orphaned_keys: BTreeSet<String>,
 }
 
 /// Returns the session of which `command` creates an entry.
@@ -35,6 +41,42 @@ pub(super) fn get_entry_parent(command: &Command) -> Option<SessionId> {
 }
 
 impl CatalogTruth {
+    /// Notes the named snapshots that `lost_state` has and `backup` lacks.
+    pub(super) fn observe_restore(&mut self, lost_state: &ClusterState, backup: &ClusterState) {
+        for named in lost_state.list_snapshots(None) {
+            let source = named.get_source();
+            let entry = self.entries.get(&source.entry).cloned();
+            self.unbacked_snapshots.extend(source.snapshot.clone().zip(entry));
+        }
+        for named in backup.list_snapshots(None) {
+            named.get_source().snapshot.as_ref().map(|name| self.unbacked_snapshots.remove(name));
+        }
+    }
+
+    /// Accepts that an import has lost the names that its backup lacks, but none of their objects.
+    pub(super) fn observe_import(&mut self) {
+        self.lost_names = self.unbacked_snapshots.keys().cloned().collect();
+        let keys = self.unbacked_snapshots.values().flat_map(|snapshot| snapshot.keys.iter());
+        self.orphaned_keys.extend(keys.cloned());
+    }
+
+    /// Accepts that an import has lost the inherited snapshot of a child that its backup lacks, but none
+    /// of that snapshot's objects.
+    pub(super) fn observe_imported_session(
+        &mut self,
+        truth: &mut SessionTruth,
+        record: Option<&Session>,
+    ) {
+        let is_unrecorded = truth.lost_record.as_ref().is_some_and(|lost| !lost.is_in_backup)
+            && record.and_then(Session::saved).is_none();
+        if let Some(saved) =
+            truth.saved.take_if(|saved| is_unrecorded && saved.id == SnapshotId::INHERITED)
+        {
+            record_coverage("import_lacks_fork");
+            self.orphaned_keys.extend(saved.keys.iter().cloned());
+        }
+    }
+
     /// Gives a new child the contents of its entry as its first capture, and takes them from a failed create.
     pub(super) fn observe_session(&self, truth: &mut SessionTruth, record: &Session) {
         if !record.exists() && truth.get_saved_id() == Some(SnapshotId::INHERITED) {
@@ -106,7 +148,8 @@ impl MonitorState {
             !(self.committed.templates().any(is_owner)
                 || self.committed.list_sessions(None, None, None).any(is_user)
                 || self.sessions.values().any(has_key)
-                || self.is_needed_by_named_snapshot(key)),
+                || self.is_needed_by_named_snapshot(key)
+                || self.catalog.orphaned_keys.contains(key)),
             P1,
             "template_object_deleted",
             "{key} was deleted, but its build is registered or in use"
@@ -124,6 +167,12 @@ impl MonitorState {
             P1,
             "shared_object_deleted",
             "{key} was deleted, but a named snapshot needs it"
+        );
+        require!(
+            !self.catalog.orphaned_keys.contains(key),
+            P1,
+            "shared_object_deleted",
+            "{key} was deleted, but a fork or a named snapshot that an import has lost needs it"
         );
         for (id, truth) in self.sessions.iter().filter(|(id, _)| *id != owner) {
             require!(

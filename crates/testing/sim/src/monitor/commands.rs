@@ -98,6 +98,9 @@ impl Monitor {
             if phase == previous_state.recovery_phase() {
                 return;
             }
+            if phase == Some(RecoveryPhase::Adopting) {
+                catalog.observe_import();
+            }
             for (id, truth) in sessions {
                 let record = committed.get_record(id);
                 let result = match phase {
@@ -105,9 +108,11 @@ impl Monitor {
                         self.check_replayed_session(committed, truth, record.as_deref())
                     }
                     Some(RecoveryPhase::Adopting) => {
+                        catalog.observe_imported_session(truth, record.as_deref());
                         // A first VM that was activated but never started has nothing to save.
+                        let is_unsaved = truth.get_saved_contents().is_none();
                         for vm in truth.vms.values_mut() {
-                            vm.is_discarded |= truth.saved.is_none() && vm.answered_sequence == 0;
+                            vm.is_discarded |= is_unsaved && vm.answered_sequence == 0;
                         }
                         self.check_recovered_session(committed, truth, record.as_deref())
                     }

@@ -105,7 +105,7 @@ pub(crate) struct MonitorState {
     pub(crate) sessions: BTreeMap<SessionId, SessionTruth>,
     /// By the number of the host.
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
-    catalog: catalog::CatalogTruth,
+    pub(crate) catalog: catalog::CatalogTruth,
     releases: releases::Releases,
     served_bindings: bindings::ServedBindings,
     confirmed_policies: network::ConfirmedPolicies,

@@ -22,13 +22,17 @@ pub(crate) struct LostRecord {
     spec: Arc<SessionSpec>,
     /// The snapshot that clients could see as saved.
     confirmed_id: Option<SnapshotId>,
+    /// Whether the latest restored backup has the session, with its create completed.
+    pub(super) is_in_backup: bool,
 }
 
 impl Monitor {
     /// Replaces the committed state with `backup`. No replica may be running.
     pub(crate) fn restore_backup(&self, backup: Bytes) {
         let mut state = self.state.lock();
-        let MonitorState { committed, sessions, log, .. } = &mut *state;
+        let MonitorState { committed, sessions, log, catalog, .. } = &mut *state;
+        let backup_state = decode_backup(&backup).expect("a coordinator exported the backup");
+        catalog.observe_restore(committed, &backup_state);
         for (id, truth) in sessions {
             let Some(record) = committed.get_record(id) else { continue };
             // A delete erases the metadata, and a recovery can undo an unconfirmed one.
@@ -40,13 +44,16 @@ impl Monitor {
                 is_deleted: false,
                 spec,
                 confirmed_id: None,
+                is_in_backup: false,
             });
+            lost.is_in_backup =
+                backup_state.get_session(id).is_some_and(|session| !session.is_being_created());
             lost.epoch = lost.epoch.max(epoch);
             lost.is_deleted |= record.dead_reason() == Some(DeadReason::Deleted);
             lost.confirmed_id =
                 lost.confirmed_id.max(record.get_archived_snapshot().map(|saved| saved.id));
         }
-        *committed = decode_backup(&backup).expect("a coordinator exported the backup");
+        *committed = backup_state;
         committed.mark_for_recovery();
         // Two restores of one backup start at the same log index.
         log.clear();
@@ -156,7 +163,7 @@ impl Monitor {
         require!(
             !has_contents
                 || record.dead_reason() == Some(DeadReason::Deleted)
-                || *record.spec() == *lost.spec,
+                || has_same_parameters(record.spec(), &lost.spec),
             P1,
             "session_parameters_lost",
             "the session was recovered with {:?}, but had {:?}",
@@ -167,6 +174,15 @@ impl Monitor {
         self.check_saved_snapshot(cluster, truth, record)?;
         check_clean_idle(truth, record)
     }
+}
+
+/// Ignores the key of the template's build, which an import cannot know if its backup lacks the build.
+fn has_same_parameters(spec: &SessionSpec, expected: &SessionSpec) -> bool {
+    let remove_build_key = |spec: &SessionSpec| {
+        let build = spec.template.as_ref().map(|build| (build.size, build.snapshot.clone()));
+        (SessionSpec { template: None, ..spec.clone() }, build)
+    };
+    remove_build_key(spec) == remove_build_key(expected)
 }
 
 impl SessionTruth {

@@ -129,6 +129,12 @@ impl SessionTruth {
         self.vms.get(&self.activated_id?)
     }
 
+    /// Returns the contents of the saved snapshot, or of an inherited one whose record an import has lost.
+    pub(crate) fn get_saved_contents(&self) -> Option<Contents> {
+        let saved = self.saved.as_ref().map(|saved| saved.contents);
+        saved.or_else(|| self.captures.get(&SnapshotId::INHERITED).copied())
+    }
+
     pub(crate) fn get_saved_id(&self) -> Option<SnapshotId> {
         self.saved.as_ref().map(|saved| saved.id)
     }

@@ -248,7 +248,7 @@ fn check_destroy(
     // The writes of a VM that has a successor were compared at the successor's activation.
     require!(
         truth.activated_id != Some(id)
-            || truth.saved.as_ref().is_some_and(|saved| saved.contents == Contents::read(process)),
+            || truth.get_saved_contents() == Some(Contents::read(process)),
         P2,
         "destroyed_with_unsaved_writes",
         "VM {id} was destroyed at write_sequence {}, but differs from saved snapshot {:?}",

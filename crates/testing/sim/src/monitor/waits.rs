@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::{
-    ClusterState, DeadReason, Intent, LogIndex, SavedSnapshot, Session, SessionId, VmId,
+    ClusterState, DeadReason, Intent, LogIndex, SavedSnapshot, Session, SessionId, SnapshotId, VmId,
 };
 use sandplane_runtime_sim::StoreEvent;
 use sandplane_vm_sim::VmEvent;
@@ -104,13 +104,15 @@ impl MonitorState {
             self.sessions.get(record.id()).and_then(|truth| truth.vms.get(&vm)?.restored_from?);
         let is_activated =
             !matches!(find_intent(archived_record, vm), None | Some(Intent::Restore));
+        // An import can adopt the VM of a fork without the record of its inherited snapshot.
+        let may_lack_base = base == Some(SnapshotId::INHERITED) && !archived.has_whole_history();
         let requirements = [
             ("create", archived_record.is_some_and(Session::exists)),
             (
                 "rollback",
                 archived_record.map(Session::rollback_count) == Some(record.rollback_count()),
             ),
-            ("snapshot", base <= archived_record.and_then(Session::saved_id)),
+            ("snapshot", may_lack_base || base <= archived_record.and_then(Session::saved_id)),
             ("host", record.host().is_some_and(|host| archived.get_host(host).is_some())),
             ("activation", is_activated || !archived.awaits_activations()),
         ];

@@ -40,14 +40,10 @@ impl Plan {
         self.run_with_recoveries(options, Cluster::restore_backup, has_tail)
     }
 
-    /// Like [`Self::run_with_restore`], and the archived log is lost with the replicas. It has no forks,
-    /// because only that log has the catalog.
+    /// Like [`Self::run_with_restore`], and the archived log is lost with the replicas. A name or an
+    /// inherited snapshot that the backup lacks may be lost with it, but none of its objects.
     pub fn run_with_import(&self, options: &RunOptions) -> RunReport {
-        Self { has_family: false, ..self.clone() }.run_with_recoveries(
-            options,
-            Cluster::import_backup,
-            false,
-        )
+        self.run_with_recoveries(options, Cluster::import_backup, false)
     }
 
     fn run_with_recoveries(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{SessionId, SnapshotName};
 use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession};
 use sandplane_protocol::guest::Device;
+use sandplane_sim::Node;
 
 use crate::support::{RETENTION, Script, assert_result};
 
@@ -29,6 +30,13 @@ async fn read_first_bytes(script: &Script, id: &SessionId) -> Option<u8> {
     let guest = script.client.open_guest(id);
     let memory = guest.read(Device::Memory, 0, 1).await.ok()?.data[0];
     Some(memory.max(guest.read(Device::Disk, 0, 1).await.ok()?.data[0]))
+}
+
+async fn read_after_rollback(script: &Script, id: &SessionId) -> Option<u8> {
+    let epoch = Some(script.client.get_session(id).await.unwrap().epoch);
+    let request = ResumeSession { allow_rollback: true, epoch, host: None };
+    script.client.resume_session(id, &request).await.ok()?;
+    read_first_bytes(script, id).await
 }
 
 #[test]
@@ -57,11 +65,44 @@ fn import_keeps_the_packs_of_a_deleted_parent_whose_fork_it_does_not_know() {
         let child = replace_by_fork(script).await;
         script.cluster.import_backup(backup);
         wait_for_sweeps(script).await;
-        let epoch = Some(script.client.get_session(&child).await.unwrap().epoch);
-        let request = ResumeSession { allow_rollback: true, epoch, host: None };
-        script.client.resume_session(&child, &request).await.ok()?;
-        read_first_bytes(script, &child).await
+        read_after_rollback(script, &child).await
     };
     assert_result(None, steps, Some(7));
     assert_result(Some("r35_import_forgets_lenders"), steps, None);
+}
+
+#[test]
+fn import_recovers_a_running_fork_without_a_snapshot_of_its_own() {
+    for (is_vm_lost, planted_bug, expected) in [
+        (false, None, Some(9)),
+        (true, None, Some(7)),
+        (true, Some("r35_adoption_forgets_inherited_snapshot"), None),
+    ] {
+        let steps = async |script: &Script| {
+            let (client, cluster) = (&script.client, &script.cluster);
+            let child: SessionId = "child".parse().unwrap();
+            script.create_idle_session(7).await;
+            let backup = client.export_backup().await.unwrap();
+            let request = ForkSession { ids: vec![child.clone()], ..ForkSession::default() };
+            client.fork_session(&script.id, &request).await.unwrap();
+            client.delete_session(&script.id, None).await.unwrap();
+            client.open_guest(&child).write(Device::Disk, 0, vec![9].into()).await.unwrap();
+            let set_uploads_denied = |is_denied| {
+                for host in [1, 2].map(Node::Host) {
+                    cluster.store().set_writes_denied(cluster.get_machine(host), is_denied);
+                }
+            };
+            set_uploads_denied(true);
+            script.import_backup(backup).await;
+            script.wait_for_state(|state| state.get_session(&child).is_some()).await;
+            for host in [1, 2].map(Node::Host).into_iter().filter(|_| is_vm_lost) {
+                cluster.cut_power(host);
+                cluster.start_node(host);
+            }
+            set_uploads_denied(false);
+            wait_for_sweeps(script).await;
+            read_after_rollback(script, &child).await
+        };
+        assert_result(planted_bug, steps, expected);
+    }
 }

@@ -7,8 +7,8 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use crate::cluster::session::{Contact, Eviction, Placement};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, DeadReason, Host, LeaseState, Refusal, RulesVersion, Session, SessionSpec,
-    VmContents, VmOrigin, VmSize,
+    ClusterState, DeadReason, Host, Integrity, LeaseState, LogIndex, Refusal, RulesVersion,
+    SavedSnapshot, Session, SessionSpec, SnapshotId, SnapshotRef, VmContents, VmOrigin, VmSize,
 };
 
 impl Transaction<'_> {
@@ -18,6 +18,7 @@ impl Transaction<'_> {
         session: &mut Session,
         reporter: Placement,
         contents: &VmContents,
+        unix_millis: i64,
     ) {
         let is_known = session.unretired_placements().any(|placement| placement.vm == reporter.vm)
             || session.placements().any(|placement| placement.is_same_vm(&reporter));
@@ -58,7 +59,7 @@ impl Transaction<'_> {
             && is_leased
             && session.starting.is_none()
         {
-            self.adopt_for_eviction(session, reporter, size, contents.get_origin());
+            self.adopt_for_eviction(session, reporter, size, contents.get_origin(), unix_millis);
         }
     }
 
@@ -103,6 +104,7 @@ impl Transaction<'_> {
         placement: Placement,
         size: VmSize,
         origin: Option<&VmOrigin>,
+        unix_millis: i64,
     ) {
         // Only the hints of a confirmed store show whether it supersedes the activated VM.
         let is_store_confirmed = self.state.get_unconfirmed_store_id().is_none();
@@ -130,6 +132,9 @@ impl Transaction<'_> {
         let base = origin.and_then(|origin| origin.base.as_ref());
         let template = base.filter(|base| base.snapshot_id().is_none());
         self.apply_lineage(session, size, lineage, template);
+        if let Some(base) = base {
+            session.recover_inherited_snapshot(base, unix_millis);
+        }
         self.learn_platform(session, &placement.host);
         session.set_template_suspect(self.state.has_damaged_template(session));
         if let Some(vm) = &mut session.activated
@@ -146,6 +151,24 @@ impl Session {
     pub(crate) fn has_adopted_vm(&self) -> bool {
         let adopted_vm = self.extension().recovery.adopted_vm;
         self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == adopted_vm)
+    }
+
+    /// Gives a fork without a saved snapshot the `base` of its VM, if another session wrote that. No
+    /// listing of the fork's objects shows it, and the VM can end before its upload does.
+    fn recover_inherited_snapshot(&mut self, base: &SnapshotRef, unix_millis: i64) {
+        if self.saved.is_none()
+            && base.get_id_in(&self.id) == Some(SnapshotId::INHERITED)
+            && !is_bug_planted("r35_adoption_forgets_inherited_snapshot")
+        {
+            record_coverage("fork_snapshot_recovered");
+            self.saved = Some(Arc::new(SavedSnapshot {
+                id: SnapshotId::INHERITED,
+                snapshot: base.clone(),
+                unix_millis,
+                covered_index: LogIndex::default(),
+                integrity: Integrity::Intact,
+            }));
+        }
     }
 
     fn await_vm(&mut self, placement: Placement) {

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::session::transitions::validate_idle_timeout;
 use crate::cluster::transaction::Transaction;
-use crate::{
-    ClusterState, Epoch, Generation, Incarnation, Session, SessionId, SnapshotId, SnapshotRef, VmId,
-};
+use crate::{ClusterState, Epoch, Generation, Incarnation, Session, SessionId, SnapshotId, VmId};
 
 /// A completed rollback. It has discarded each VM below `vm` except `kept_vm`, and their captures after
 /// `snapshot`.
@@ -110,7 +108,7 @@ impl Session {
         let first_id =
             SnapshotId { vm: VmId(self.first_epoch.0), incarnation: Incarnation(0), sequence: 0 };
         // The search can have missed the VM's base.
-        let base_id = vm.base.as_ref().and_then(SnapshotRef::snapshot_id);
+        let base_id = vm.base.as_ref().and_then(|base| base.get_id_in(&self.id));
         let snapshot = self.saved_id().max(base_id).map_or(first_id, |id| id.max(first_id));
         let kept_vm = Some(vm.placement.vm);
         self.extension_mut().recovery.last_rollback =

@@ -42,7 +42,7 @@ impl Transaction<'_> {
             } else if self.state.is_log_lost() {
                 continue;
             } else if let VmEvent::Unassigned(contents) = &report.event {
-                self.handle_unassigned_vm(&mut session, reporter, contents);
+                self.handle_unassigned_vm(&mut session, reporter, contents, unix_millis);
             } else {
                 self.record_template_suspicion(&session, &report.event);
                 if session.starting.as_ref().is_some_and(|vm| vm.placement == reporter) {

@@ -17,12 +17,26 @@ impl Family<'_> {
             return;
         }
         self.client = self.cluster.create_client(self.cluster.client_runtime());
+        self.remove_lost_members();
         let ids = self.model.lock().live_ids.clone();
         join_all(ids.iter().map(|id| self.audit_session(id, timeout))).await;
         let names: Vec<_> = self.model.lock().snapshots.keys().cloned().collect();
         for name in names {
             self.audit_snapshot(&name, timeout).await;
         }
+    }
+
+    /// Removes from the model what an import cannot find: the names that its backup lacks, and the
+    /// sessions without a saved snapshot or a VM. The monitor has checked each of those losses.
+    fn remove_lost_members(&self) {
+        let (state, mut model) = (self.cluster.monitor().state.lock(), self.model.lock());
+        model.snapshots.retain(|name, _| !state.catalog.lost_names.contains(name));
+        model.live_ids.retain(|id| {
+            let truth = &state.sessions[id];
+            truth.lost_record.is_none()
+                || truth.saved.is_some()
+                || state.committed.get_session(id).is_some()
+        });
     }
 
     async fn audit_session(&self, id: &SessionId, timeout: Duration) {
