@@ -273,3 +273,27 @@ within 25 s although each election restarts the timers, and blamed the previous 
 
 **Not checked:** QEMU, power loss, clocks, full disks, default timeouts, Raft snapshots, restores from a backup, and
 displaced waiters. P2 is seen only by its effects.
+
+## Recovery, forks and caches after release e5be025f
+
+A model that wrote none of the product listed the promises of the manual, and wrote [`run_families.py`](../tests/cases/history/README.md#families-of-forks-under-recoveries)
+for them. Each run had eight clients, three hosts with stand-in VMs, and one overloaded machine. Each ran once. The runs with peers or pins used builds of their branches.
+
+| Faults | Seeds | Injected | Full reads | Result |
+|---|---|---|---|---|
+| `replay` | 1, 7 | 15, 10 | 2,144, 2,964 | No loss and no consent. Seed 1 reported an accepted old bucket, because the checker took `no_quorum` for the end of a recovery. |
+| `witnesses` | 5 | 13 | 2,716 | Pass |
+| The same, without pauses | 2 | 16 | 142 | `not_settled`: recoveries followed each other within the delay of rollbacks for 240 s. The audit passed. |
+| Interrupted recoveries | 12 | 5 | 2,393 | Pass. One was erased 0.2 s after it had told the agents to exit, so 40 consents were needed; the manual now says so. |
+| Nodes killed in a recovery; a given-up host returns | 13 | 8 | 2,319 | Pass |
+| `collection` | 3 | 13 | 1,435 | Pass |
+| Pins, with 2,293 damages of packs | 9, 11 | 13, 20 | 1,211, 4,205 | Pass |
+| Peers, `caches` | 10 | 22 | 3,070 | No loss. One `needless_consent` was the checker's error: the VM's host had crashed before the first read. |
+| Peers, recoveries, 1,718 damages | 14 | 13 | 4,379 | Pass |
+| Peers and pins: recoveries with 1,252 damages; `caches` | 15, 16 | 10, 13 | 2,974, 2,722 | Pass |
+| Control: packs are removed | 6 | | | `session_lost`, as required |
+
+Three more runs ended in the harness, which copied a store that had not stopped yet. With `max_unsaved_age` at 6 s, six crashes of a host under a session
+and its two forks, three of them after a recovery, lost at most 4.1 s of writes.
+
+Of three former replicas that continued after a recovery, one can keep running without a quorum once the others have exited.

@@ -42,6 +42,8 @@ recovery, ordering and process tests, and of the Python cases named below. It wr
 | Store outages that spare `archive/` or hit only the host; waits for the archive in setups; the upgrade tests' `suspect_timeout`; the 24 sweeps before a second upload is collected | Setups that the new waits require, with the same assertions. Whole outages remain in `swarm` and `archive_waits.rs`. |
 | The tests of the hosts' store confirmation run on the importer; a written marker became `--abandon-timeline` | The same assertions |
 | The expected-failure seed of `good_copy_not_saved` was removed | Two directed tests replace it |
+| Two tests of FUSE were removed, and the lazy variant of a failed disk request blocks in the supervisor | The mechanism is gone, and the final assertion is the same |
+| The heartbeat test ends its partition at every phase | Changed after its planted half found nothing; the same assertions, on more phases |
 | The late checkpoint in the history's checker, `rollback_to_damaged_snapshot`, the rollback's wait for its activation, the restore sweep in two forms | Stricter |
 
 ## The 23 tests that were loosened before release 9804ebf
