@@ -75,6 +75,8 @@ pub(crate) async fn continue_sealed_timeline(
         return Err(ErrorCode::InvalidState.with_message(message).into());
     }
     let addresses = find_replica_witnesses(node, wait_for_engine(node).await).await?;
+    // On a store that ignores `If-None-Match`, a late PUT can have replaced the seal.
+    get_archived_log(node).await.restore_hidden_commands().await?;
     let end = find_end_within(node, timeline).await?;
     if !end.is_some_and(|end| end.is_sealed() && end.position.timeline == timeline) {
         return Err(MoveError::SealMissing(timeline).into());
