@@ -50,8 +50,11 @@ impl Monitor {
                 backup_state.get_session(id).is_some_and(|session| !session.is_being_created());
             lost.epoch = lost.epoch.max(epoch);
             lost.is_deleted |= record.dead_reason() == Some(DeadReason::Deleted);
-            lost.confirmed_id =
-                lost.confirmed_id.max(record.get_archived_snapshot().map(|saved| saved.id));
+            // A create from a named snapshot begins with a saved one, and can fail until its first activation.
+            if record.exists() && !record.is_being_created() {
+                let archived_id = record.get_archived_snapshot().map(|saved| saved.id);
+                lost.confirmed_id = lost.confirmed_id.max(archived_id);
+            }
         }
         *committed = backup_state;
         committed.mark_for_recovery();
