@@ -197,6 +197,22 @@ impl VmMachine {
         (self.was_listed || self.was_found) && !self.checkpoints.is_clean_time_verified
     }
 
+    /// Keeps measuring a running VM that has no upload and may not start a background checkpoint.
+    pub(super) fn next_measurement_action(
+        &mut self,
+        assignment: &Assignment,
+        host: &HostView,
+    ) -> Action {
+        let due_time = self.checkpoints.measured_at + host.checkpoints.get_measurement_period();
+        if !self.is_running(host) {
+            Action::Wait(None)
+        } else if host.now < due_time {
+            Action::Wait(Some(due_time))
+        } else {
+            self.start_measurement(assignment, host)
+        }
+    }
+
     /// Decides on a background checkpoint of a VM that has no upload.
     pub(super) fn next_checkpoint_action(
         &mut self,
@@ -205,7 +221,7 @@ impl VmMachine {
         host: &HostView,
     ) -> Action {
         if !matches!(assignment.intent, Intent::Serve { .. }) || !self.is_running(host) {
-            return Action::Wait(None);
+            return self.next_measurement_action(&assignment, host);
         }
         let (policy, state) = (host.checkpoints, &self.checkpoints);
         let idle_delay = enable_delay(policy.idle_delay.min(self.get_idle_timeout(host) / 2));

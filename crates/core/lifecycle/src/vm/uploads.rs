@@ -108,7 +108,7 @@ impl VmMachine {
                 Action::StopWork
             }
             Some(_) => Action::Wait(None),
-            None if self.is_save_unarchived() => Action::Wait(None),
+            None if self.is_save_unarchived() => self.next_measurement_action(&assignment, host),
             None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {
                 self.start_upload(assignment, host)
             }

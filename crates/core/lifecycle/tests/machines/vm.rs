@@ -195,7 +195,7 @@ fn idle_eviction_is_refused_if_the_vm_was_used_since() {
     agent.cluster.assert_state(SessionState::Evicting, 1);
 
     agent.admit_request(1).unwrap();
-    assert_eq!(agent.next_action(), Action::Wait(None));
+    assert!(matches!(agent.next_action(), Action::Wait(_)));
     agent.send_report();
     agent.cluster.assert_state(SessionState::Active, 1);
 }

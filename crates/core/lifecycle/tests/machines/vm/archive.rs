@@ -79,9 +79,27 @@ fn return_after_an_unarchived_save_runs_at_once_and_captures_later() {
     agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
     agent.perform(RUN, Observation::Running(LeasePeriod(1)));
     agent.commit(SessionCommand::Checkpoint(get_session_id(), Epoch(2)));
-    assert_eq!(agent.next_action(), Action::Wait(None));
+    assert!(matches!(agent.next_action(), Action::Wait(_)));
     agent.archive_log();
     assert!(matches!(agent.next_action(), Action::Upload(_)));
+}
+
+#[test]
+fn unsaved_writes_are_measured_while_a_save_is_unarchived() {
+    let mut agent = Agent::with_unarchived_save();
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
+    agent.perform(RUN, Observation::Running(LeasePeriod(1)));
+    assert_eq!(agent.machine.get_unsaved_since(), None);
+
+    agent.view.checkpoints.interval = Duration::from_secs(4);
+    let measurement_time = agent.view.now + agent.view.checkpoints.get_measurement_period();
+    assert_eq!(agent.next_action(), Action::Wait(Some(measurement_time)));
+    agent.view.now = measurement_time;
+    let saved = agent.cluster.get_session().saved_id();
+    let sizes = DirtySizes { unsaved_bytes: Some(1), total_bytes: None };
+    agent.perform(Action::MeasureDirtySizes { saved }, Observation::DirtySizes(sizes));
+    assert!(agent.machine.get_unsaved_since().is_some());
+    assert!(matches!(agent.next_action(), Action::Wait(Some(_))));
 }
 
 #[test]

@@ -393,7 +393,7 @@ fn drained_vm_serves_until_its_parent_is_read_back() {
     agent.record_upload(true);
     let generation = agent.cluster.get_host("a").generation();
     agent.commit(HostCommand::SetDraining { host: parse_name("a"), generation, is_draining: true });
-    assert_eq!(agent.next_action(), Action::Wait(None));
+    assert!(matches!(agent.next_action(), Action::Wait(_)));
     let ticket = agent.admit_request(1).unwrap();
     agent.machine.finish_request(&ticket, agent.view.now);
     agent.end_read_back(false);
