@@ -11,7 +11,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_testpoint::is_bug_planted;
 
 use super::admission::reserve_wait;
-use super::conversions::{to_api_error, to_api_session};
+use super::conversions::{describe_session, to_api_error};
 use super::wait::{TRANSFER_TIMEOUT, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
 use crate::node::Node;
@@ -133,7 +133,7 @@ fn get_outcome(
     if let Some(saved) = get_covering_snapshot(session, accepted) {
         return match saved.integrity {
             _ if session.is_save_unarchived() => None,
-            Integrity::Intact => Some(Ok(to_api_session(node, state, session))),
+            Integrity::Intact => Some(describe_session(node, state, session)),
             Integrity::Suspect | Integrity::Incomplete => None,
             // A retry would upload the VM again with the same result. The request has changed
             // nothing that a background checkpoint could not have.

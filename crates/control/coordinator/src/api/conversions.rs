@@ -70,7 +70,7 @@ pub(super) fn is_idle_before_archive(session: &Session) -> bool {
         && (session.get_archived_snapshot().is_none() || !session.is_rollback_required())
 }
 
-/// Like [`to_api_session`], for a session that may be idle.
+/// Returns the session as clients see it, unless [`is_idle_before_archive`].
 pub(super) fn describe_session(
     node: &Node,
     state: &ClusterState,
@@ -85,7 +85,7 @@ pub(super) fn describe_session(
     Ok(to_api_session(node, state, session))
 }
 
-pub(super) fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {
+fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {
     let spec = session.spec();
     api::Session {
         id: session.id().clone(),

@@ -23,7 +23,7 @@ use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
 use super::admission::reserve_wait;
 use super::binding_probe::probe_bindings;
-use super::conversions::{describe_death, to_api_error, to_api_session};
+use super::conversions::{describe_death, describe_session, to_api_error};
 use super::verification::{
     join_verification, verify_rollback_target, verify_saved_snapshot, wait_for_verification,
 };
@@ -297,7 +297,8 @@ pub(super) async fn wait_for_binding(
     let wait = wait_for_session(node, id, limit, |state, session| {
         let is_pending =
             session.state() == SessionState::Active && !watch.is_applied(state, session);
-        (!is_pending).then(|| Ok((to_api_session(node, state, session), session.eviction_count())))
+        (!is_pending)
+            .then(|| Ok((describe_session(node, state, session)?, session.eviction_count())))
     });
     let probes = async { match probe_bindings(node, id, &watch).await {} };
     future::select(pin!(watch.query_peers_during(wait)), pin!(probes)).await.factor_first().0

@@ -13,8 +13,7 @@ use sandplane_protocol::json::Checked;
 use sandplane_protocol::{ApiError, api};
 
 use super::commit;
-use super::conversions::to_api_error;
-use super::conversions::to_api_session;
+use super::conversions::{describe_session, to_api_error};
 use super::wait::{TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
 use sandplane_lifecycle::{ClusterState, Refusal};
@@ -35,7 +34,7 @@ pub(super) async fn verify_session(
     wait_for_session(&node, &id, (TRANSFER_TIMEOUT, AWAITED_EVENT), |state, session| {
         let is_suspect = session.saved().is_some_and(|it| it.integrity == Integrity::Suspect);
         (session.is_verified_since(accepted.index) && !is_suspect)
-            .then(|| Ok(Json(to_api_session(&node, state, session))))
+            .then(|| describe_session(&node, state, session).map(Json))
     })
     .await
 }

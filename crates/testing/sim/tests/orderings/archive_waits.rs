@@ -112,3 +112,35 @@ fn waiting_host_learns_of_the_archive_before_its_next_heartbeat() {
         }
     });
 }
+
+/// The repeated create waits for the binding of a warm resume when the VM's exit is reported.
+#[test]
+fn repeated_create_reports_no_idle_session_before_its_first_snapshot_is_archived() {
+    let order = ["SnapshotStored", "active at epoch 2", "idle at epoch", "the archive continues"];
+    run_script(&create_config(), &order, async |script| {
+        script.set_archive_blocked(true);
+        script.start_eviction().await;
+        script.sleep(OUTAGE_DURATION).await;
+        script.resume_session(None).await;
+        script.write_page(1).await;
+        script.start_eviction().await;
+        script.sleep(PROMPT_DELAY).await;
+        let (cluster, network) = (&script.cluster, script.cluster.world().network());
+        network.set_isolated(cluster.get_machine(FIRST_HOST), true);
+        let vms = cluster.get_vms(1);
+        vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
+        let resume = async { script.session.resume(&ResumeSession::default()).await.unwrap_err() };
+        let create = async {
+            script.sleep(PROMPT_DELAY).await;
+            script.session.create(&script.build_create_request()).await.unwrap()
+        };
+        let heal = async {
+            script.sleep(2 * PROMPT_DELAY).await;
+            network.heal();
+            script.sleep(OUTAGE_DURATION).await;
+            script.set_archive_blocked(false);
+        };
+        let (_, session, ()) = futures::join!(resume, create, heal);
+        assert_eq!((session.state, session.saved_snapshot.is_some()), (SessionState::Idle, true));
+    });
+}

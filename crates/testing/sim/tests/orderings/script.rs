@@ -124,14 +124,17 @@ impl Script {
         };
         self.wait_until("the archived lease", || cluster.list_replicas().any(is_lease_archived))
             .await;
-        let request = CreateSession {
+        let created = self.session.create(&self.build_create_request()).await.unwrap();
+        assert_eq!(created.host, Some(self.cluster.get_host_id(1)));
+        self.write_page(0).await;
+    }
+
+    pub(crate) fn build_create_request(&self) -> CreateSession {
+        CreateSession {
             memory_bytes: Some(SIZE.memory_bytes),
             disk_bytes: Some(SIZE.disk_bytes),
             ..CreateSession::new(self.id.clone())
-        };
-        let created = self.session.create(&request).await.unwrap();
-        assert_eq!(created.host, Some(self.cluster.get_host_id(1)));
-        self.write_page(0).await;
+        }
     }
 
     pub(crate) async fn sleep(&self, duration: Duration) {
