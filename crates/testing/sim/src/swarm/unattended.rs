@@ -18,6 +18,8 @@ use crate::monitor::{Contents, Finding, require};
 use crate::{Cluster, Node, compute_settling_bound};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The resolution of the time of a write.
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Longer than the rest of any run.
 const IDLE_TIMEOUT_SECONDS: u64 = 3600;
 const MIN_BOUND_SECONDS: u64 = 4;
@@ -77,11 +79,18 @@ impl Plan {
         // After a slow upload, the host delays the next one.
         let is_store_fast = world.now() - requested_at < max_age / 4;
         let Some(vm) = inspect_vm(cluster, id).filter(|_| is_store_fast) else { return Ok(Ok(())) };
-        let deadline = world.now() + max_age.div_f64(min_rate);
         let inspect_unsaved_vm = || {
             inspect_vm(cluster, id)
                 .filter(|current| (current.id, current.saved_id) == (vm.id, vm.saved_id))
         };
+        // The bound counts from the first write that the checkpoint lacks.
+        while inspect_unsaved_vm().is_some_and(|current| !current.has_unsaved_writes) {
+            if world.now() > requested_at + max_age {
+                return Ok(Ok(()));
+            }
+            world.sleep(WRITE_POLL_INTERVAL).await;
+        }
+        let deadline = world.now() + max_age.div_f64(min_rate);
         while world.now() < deadline && inspect_unsaved_vm().is_some() {
             guest.get_status().await?;
             world.sleep(POLL_INTERVAL.min(deadline.saturating_sub(world.now()))).await;
