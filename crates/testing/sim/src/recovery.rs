@@ -34,14 +34,15 @@ impl Cluster {
 
     /// Waits until a new cluster has an archive. It confirms nothing before that.
     pub async fn wait_for_first_segment(&self) {
-        while !self
-            .store()
-            .list_keys()
-            .iter()
-            .any(|key| key.starts_with("archive/") && key.contains("/log/"))
-        {
+        while !self.has_archived_log() {
             self.world().sleep(std::time::Duration::from_millis(10)).await;
         }
+    }
+
+    /// Returns whether the store has a segment of the archived log.
+    pub fn has_archived_log(&self) -> bool {
+        let keys = self.store().list_keys();
+        keys.iter().any(|key| key.starts_with("archive/") && key.contains("/log/"))
     }
 
     /// Sets the options of each replica's next start.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sandplane_sim::swarm::Plan;
 use sandplane_sim::{Fault, FaultKind, Node, RunOptions, run_sweep, shrink_faults};
+use sandplane_throttle::Latency;
 
 #[test]
 fn short_sweep_passes_and_matches_single_runs() {
@@ -64,4 +65,18 @@ fn stalled_syncs_end_with_the_fault_phase() {
     };
     plan.faults = (1..=3).map(stall_syncs).collect();
     assert_eq!(plan.run(&RunOptions::default()).violations, []);
+}
+
+#[test]
+fn cluster_that_is_lost_before_its_first_segment_recovers() {
+    let mut plan = Plan::generate(9);
+    let kind = FaultKind::StorePartition((1..=3).map(Node::Replica).collect());
+    plan.faults =
+        vec![Fault { start: Duration::ZERO, trigger: None, duration: plan.duration, kind }];
+    plan.load.template = None;
+    // The partition then begins between the binding of the store and the first segment.
+    plan.cluster.store.profile.put_latency = Latency::Constant(Duration::from_millis(300));
+    let report = plan.run(&RunOptions { records_timeline: true, ..RunOptions::default() });
+    assert_eq!(report.violations, []);
+    assert!(report.timeline.iter().any(|entry| entry.text.contains("StartImport")));
 }

@@ -1,5 +1,6 @@
 //! A swarm run in which all replicas are lost up to three times, and continue from any earlier backup.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientError};
 use sandplane_coordinator::RecoveryOptions;
 use sandplane_lifecycle::{DeadReason, LeaseState, SessionId, SessionState};
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::guest::Device;
 use sandplane_testpoint::record_coverage;
@@ -19,7 +21,10 @@ use super::family::Family;
 use super::faults::generate_faults;
 use super::former_writer::spawn_former_writer;
 use super::{Plan, STARTUP_TIMEOUT};
-use crate::{Cluster, ClusterSimulation, Invariant, Node, RunOptions, RunReport, inject_faults};
+use crate::{
+    Cluster, ClusterSimulation, Fault, FaultKind, Invariant, Node, RunOptions, RunReport,
+    inject_faults,
+};
 
 const MAX_RESTORE_COUNT: u64 = 3;
 /// One of this many seeds resumes a session just before each replay.
@@ -71,10 +76,6 @@ impl Plan {
             let bound = 2 * expiry + self.compute_settling_bound();
             let family = Family::new(self, cluster);
             let are_former_replicas_stopped = self.cluster.is_condition_ignored;
-            cluster.set_recovery_options(RecoveryOptions {
-                are_former_replicas_stopped,
-                ..RecoveryOptions::default()
-            });
             let mut former_writers = Vec::new();
             let result = async {
                 for round in 0..rng.random_range(1..=MAX_RESTORE_COUNT) {
@@ -88,6 +89,11 @@ impl Plan {
                     if has_tail {
                         resume_in_tail(cluster, &operator).await;
                     }
+                    // Replicas can be lost before they write the first segment.
+                    cluster.set_recovery_options(RecoveryOptions {
+                        are_former_replicas_stopped,
+                        allows_import: !cluster.has_archived_log(),
+                    });
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
@@ -169,10 +175,14 @@ impl Plan {
         restore(cluster, backup);
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
         let expiry = self.cluster.timeouts.silence_before(LeaseState::Expired);
-        let faults = match rng.random() {
+        let mut faults = match rng.random() {
             true => generate_faults(rng.random(), &self.cluster, self.duration),
             false => Vec::new(),
         };
+        // A recovery continues in a current copy that a majority uses. That store is then not the wrong one.
+        if count_misdirected_replicas(&faults) > self.cluster.replica_count / 2 {
+            faults.retain(|fault| fault.kind != FaultKind::CopiedBucket);
+        }
         let delays = [(); 2].map(|()| (expiry + Duration::from_secs(2)).mul_f64(rng.random()));
         let disturb = async {
             if !faults.is_empty() {
@@ -201,6 +211,15 @@ impl Plan {
         let _ = join(disturb, runtime.timeout(self.duration, accept)).await;
         cluster.repair_objects();
     }
+}
+
+/// Returns an upper bound of the number of replicas that `faults` give the wrong store at one time.
+fn count_misdirected_replicas(faults: &[Fault]) -> usize {
+    let nodes = faults.iter().flat_map(|fault| match &fault.kind {
+        FaultKind::WrongStore(nodes) => nodes.as_slice(),
+        _ => &[],
+    });
+    nodes.filter(|node| !matches!(node, Node::Host(_))).collect::<BTreeSet<_>>().len()
 }
 
 /// Starts a VM whose commands are not archived, so that a replay can learn of it only from its host.
@@ -324,7 +343,13 @@ async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
             }
             // A resume of a dead session verifies its snapshot again.
             if session.saved_snapshot.is_some() && !has_unconfirmed_delete(cluster, &session.id) {
-                accept_rollback(client, &client.get_session(&session.id).await?).await?;
+                let resume =
+                    async || accept_rollback(client, &client.get_session(&session.id).await?).await;
+                match resume().await {
+                    // A VM that an earlier fault has damaged can exit first, which needs a new consent.
+                    Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => resume().await,
+                    result => result,
+                }?;
                 record_coverage("recovered_session_resumed");
             }
             client.delete_session(&session.id, None).await?;

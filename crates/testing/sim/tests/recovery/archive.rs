@@ -8,7 +8,7 @@ use sandplane_lifecycle::{ArchivePosition, TimelineId};
 use sandplane_sim::{Cluster, ClusterConfig, Node};
 use sandplane_throttle::Latency;
 
-use crate::support::{Script, assert_result, run_script_with_config};
+use crate::support::{Script, Value, assert_result, run_script_with_config};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -170,4 +170,34 @@ fn command_is_archived_within_two_writes_under_a_steady_load() {
         p50 < Duration::from_millis(2 * (70 + 26)) && p99 < Duration::from_millis(2 * (140 + 90))
     };
     assert_result(None, is_lag_bounded, true);
+}
+
+#[test]
+fn recovery_continues_in_a_current_copy_and_then_refuses_the_original() {
+    let read_values = async |script: &Script| {
+        let cluster = &script.cluster;
+        let set_copy_used = |is_used| {
+            for node in cluster.list_replicas().chain([1, 2].map(Node::Host)) {
+                cluster.set_wrong_store(node, is_used);
+            }
+        };
+        script.create_idle_session(1).await;
+        let backup = script.client.export_backup().await.unwrap();
+        cluster.world().sleep(2 * SECOND).await;
+        cluster.copy_store();
+        cluster.restore_backup(backup);
+        set_copy_used(true);
+        script.finish_recovery().await;
+        let first_value = script.read_with_consent().await;
+        script.write_value(2).await;
+        set_copy_used(false);
+        let original_keys = script.list_segment_keys();
+        cluster.world().sleep(10 * SECOND).await;
+        cluster.client_runtime().timeout(10 * SECOND, script.save_checkpoint()).await.unwrap_err();
+        assert_eq!(script.list_segment_keys(), original_keys);
+        set_copy_used(true);
+        script.evict_session().await;
+        (first_value, script.read_value().await)
+    };
+    assert_result(None, read_values, (Value::AfterConsent(1), 2));
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use sandplane_lifecycle::{SessionId, SnapshotName};
 use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession};
 use sandplane_protocol::guest::Device;
-use sandplane_sim::Node;
+use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::host_messages::decode_reports;
+use sandplane_sim::{ClusterConfig, ClusterSimulation, Node, RunOptions};
 
 use crate::support::{RETENTION, Script, assert_result};
 
@@ -105,4 +107,38 @@ fn import_recovers_a_running_fork_without_a_snapshot_of_its_own() {
         };
         assert_result(planted_bug, steps, expected);
     }
+}
+
+#[test]
+fn replay_may_drop_a_create_from_a_snapshot_whose_vm_never_ran() {
+    let config = ClusterConfig { host_count: 1, ..ClusterConfig::default() };
+    let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(RETENTION).await;
+        cluster.create_client_engine().await;
+        let (runtime, name): (_, SnapshotName) =
+            (cluster.client_runtime(), "named".parse().unwrap());
+        let client = &cluster.create_client(runtime.clone());
+        let script =
+            Script { cluster: cluster.clone(), client: client.clone(), id: "s".parse().unwrap() };
+        let backup = client.export_backup().await.unwrap();
+        script.create_idle_session(7).await;
+        client.create_snapshot(&script.id, CreateSnapshot::new(name.clone())).await.unwrap();
+        let request =
+            CreateSession { snapshot: Some(name), ..CreateSession::new("new".parse().unwrap()) };
+        cluster.world().network().set_filter(|message| {
+            let reports = decode_reports(message)?;
+            reports
+                .iter()
+                .any(|report| report.session.as_str() == "new")
+                .then_some(MessageAction::Drop)
+        });
+        runtime.timeout(Duration::from_secs(1), client.create_session(&request)).await.unwrap_err();
+        assert!(cluster.read_committed_state(|state| state.get_session(&request.id).is_some()));
+        script.restore_backup(backup).await;
+        cluster.world().network().set_filter(|_| None);
+        client.create_session(&request).await.unwrap();
+        assert_eq!(read_first_bytes(&script, &request.id).await, Some(7));
+    });
+    assert_eq!(report.violations, []);
 }

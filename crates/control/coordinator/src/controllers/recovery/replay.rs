@@ -34,8 +34,8 @@ const MAX_RACE_DURATION: Duration = Duration::from_secs(10);
 pub(super) enum ReplayError {
     #[error(
         "the bucket has no archived log of this cluster; check the cluster id, --s3-endpoint and \
-         --s3-bucket, or, if the cluster never ran this release, restart the replicas with \
-         --restore-without-archive"
+         --s3-bucket, or, if the cluster never ran this release or was lost in its first seconds, \
+         restart the replicas with --restore-without-archive"
     )]
     NoArchive,
     #[error(
