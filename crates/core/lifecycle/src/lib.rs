@@ -56,7 +56,7 @@ pub use lineage::{SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
 pub use names::{
     ClusterId, HostId, InvalidName, SessionId, SnapshotName, TaggedName, TemplateName, TemplateTag,
-    VmKey, VmPlatform,
+    VmKey, VmPlatform, Zone,
 };
 pub use network_policy::{
     Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,

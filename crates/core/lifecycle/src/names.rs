@@ -165,6 +165,8 @@ define_names! {
     SessionId, "session id";
     /// Name of a host, chosen by the operator.
     HostId, "host id";
+    /// Names a group of hosts that can fail together.
+    Zone, "zone";
     /// Name of a template, whose tags select its builds.
     TemplateName, "template name";
     /// Selects one build of a template.

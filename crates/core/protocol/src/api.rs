@@ -343,6 +343,10 @@ pub struct Host {
     /// The host's id.
     #[schema(value_type = String)]
     pub id: HostId,
+    /// The `--zone` of its agent.
+    #[schema(value_type = Option<String>)]
+    #[serde(default)]
+    pub zone: Option<sandplane_lifecycle::Zone>,
     /// Rises with every start of the host agent.
     #[schema(value_type = u64)]
     pub incarnation: Incarnation,

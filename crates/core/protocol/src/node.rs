@@ -101,6 +101,9 @@ pub struct Register {
     /// The number of the latest rules version that the agent supports.
     #[tag(11)]
     pub supported_rules: u32,
+    /// The host's zone, if it has one.
+    #[tag(12)]
+    pub zone: Option<sandplane_lifecycle::Zone>,
 }
 
 /// Reply to [`Register`].

@@ -70,6 +70,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
 
     fuzz_message(Register {
         supported_rules: 5,
+        zone: "zone-1".parse().ok(),
         host,
         previous_incarnation: incarnation,
         start_nonce: 8,

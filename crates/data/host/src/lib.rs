@@ -61,6 +61,8 @@ pub enum RestoreMode {
 pub struct HostConfig {
     /// The host's name, unique in the cluster.
     pub id: HostId,
+    /// The group of hosts with which it can fail.
+    pub zone: Option<sandplane_lifecycle::Zone>,
     /// Base URL at which coordinators and clients reach the agent, without a trailing slash.
     pub url: String,
     /// Base URLs of the coordinators, without trailing slashes.

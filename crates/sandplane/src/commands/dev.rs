@@ -38,6 +38,9 @@ pub(crate) struct DevArguments {
     #[arg(long, env = "SANDPLANE_HOSTS", value_name = "N", default_value_t = 3,
         value_parser = clap::value_parser!(u16).range(1..=1000))]
     hosts: u16,
+    /// Number of zones, named zone-1 and up, which the hosts join in turn
+    #[arg(long, env = "SANDPLANE_ZONES", value_name = "N", default_value_t = 0)]
+    zones: u16,
     /// First of the consecutive ports of the coordinators, the store and the hosts; 0 picks free ports
     #[arg(long, env = "SANDPLANE_PORT", value_name = "P", default_value_t = 7401)]
     port: u16,
@@ -91,6 +94,7 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
         "the --store-* flags throttle the local store, which --s3-endpoint replaces"
     );
     options.host_count = arguments.hosts;
+    options.zone_count = arguments.zones;
     options.port = arguments.port;
     options.keeps_vms = true;
     options.accepts_empty_store = arguments.accept_empty_store.then_some(true);

@@ -16,7 +16,7 @@ use sandplane_host::{
     Agent, AgentError, DEFAULT_CACHE_PURGE_INTERVAL, DEFAULT_EVICTION_GRACE_PERIOD,
     DEFAULT_MAX_REQUESTS, HostConfig, RestoreMode,
 };
-use sandplane_lifecycle::{CheckpointPolicy, HostId};
+use sandplane_lifecycle::{CheckpointPolicy, HostId, Zone};
 use sandplane_protocol::node::Fenced;
 use sandplane_runtime::DEFAULT_SPARE_CONNECTIONS;
 use sandplane_runtime_tokio::{DirectoryDisk, S3Config, S3Store, get_connection_limit};
@@ -41,6 +41,9 @@ pub(crate) struct HostArguments {
     /// The host's name, unique in the cluster
     #[arg(long, env = "SANDPLANE_ID", value_name = "NAME")]
     id: HostId,
+    /// The group of hosts with which it can fail, such as an availability zone
+    #[arg(long, env = "SANDPLANE_ZONE", value_name = "NAME")]
+    zone: Option<Zone>,
     /// Comma-separated base URLs of the coordinators
     #[arg(long, env = "SANDPLANE_COORDINATORS", value_name = "URLS", required = true, value_delimiter = ',',
         value_parser = parse_base_url)]
@@ -164,6 +167,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
     }
     let config = HostConfig {
         id: arguments.id.clone(),
+        zone: arguments.zone,
         url: arguments.advertise_url.unwrap_or(process.get_url()?),
         coordinator_urls: arguments.coordinators,
         host_tokens: host_tokens.clone(),

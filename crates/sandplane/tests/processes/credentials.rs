@@ -125,6 +125,7 @@ async fn a_host_token_cannot_act_for_another_host() {
         listed_vms: Vec::new(),
         is_disk_full: false,
         supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
+        zone: None,
     };
     let denied = ErrorCode::PermissionDenied;
     assert_rpc_refused(other.call(&url, &register, WAIT_TIMEOUT).await, denied);

@@ -67,6 +67,25 @@ async fn interrupted_roll_continues_and_waits_for_each_restart() {
 }
 
 #[tokio::test]
+async fn roll_finishes_one_zone_before_it_starts_the_next() {
+    let cluster =
+        TestCluster::start_with(|options| (options.host_count, options.zone_count) = (3, 2)).await;
+    let hosts = cluster.client.list_hosts().await.unwrap();
+    let zones: Vec<_> = hosts.iter().map(|host| host.zone.as_ref().unwrap().as_str()).collect();
+    assert_eq!(zones, ["zone-1", "zone-2", "zone-1"]);
+    assert!(cluster.run_cli("fleet hosts").expect_text().contains("zone-2"));
+
+    fs::write(cluster.get_directory().join("host-3.fail"), "").unwrap();
+    let mut roll = start_roll(&cluster, "--no-restart --batch-size 3");
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(1));
+    assert!(!read_file(&cluster, "rolled").contains("host-2"));
+    fs::remove_file(cluster.get_directory().join("host-3.fail")).unwrap();
+    let mut roll = start_roll(&cluster, "--no-restart --batch-size 3");
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(0));
+    assert!(read_file(&cluster, "rolled").ends_with("host-3\nhost-2\n"));
+}
+
+#[tokio::test]
 async fn failed_command_stops_the_roll_and_earlier_drains_are_kept() {
     let cluster = TestCluster::start().await;
     cluster.run_cli("fleet roll --only host-9 -- true").expect_failure(1, &["host-9 does not"]);

@@ -55,6 +55,7 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
         listed_vms: Vec::new(),
         is_disk_full: false,
         supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
+        zone: None,
     };
     let (token, urls) = (config.node_token.derive_host_token(&id), &config.client.coordinator_urls);
     let registration = register_incarnation(&runtime, token.into(), urls.clone(), request).await;

@@ -190,6 +190,7 @@ fn small_population_and_cluster_with_a_real_host_are_refused() {
         listed_vms: Vec::new(),
         is_disk_full: false,
         supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
+        zone: None,
     };
     let token = create_token("node").derive_host_token(&registration.host);
     let rpc = RpcClient::new(fixture.runtime.clone(), token);

@@ -193,6 +193,9 @@ pub(crate) fn write_configuration(
             host_token_file = (convert_path(&host_token_file)?)
             advertise_url = (create_url(None, &id, port)?)
         };
+        if let Some(index) = u16::checked_rem(number - 1, options.zone_count) {
+            settings.insert("zone".to_owned(), format!("zone-{}", index + 1).into());
+        }
         settings.extend(create_member_settings(&id)?);
         settings.extend(options.host_settings.clone());
         write_node("host", &id, port, settings)

@@ -43,6 +43,8 @@ pub struct ClusterOptions {
     pub data_dir: PathBuf,
     /// Number of hosts, named `host-1` and up.
     pub host_count: u16,
+    /// Number of zones, named `zone-1` and up, which the hosts join in turn. With 0 they have none.
+    pub zone_count: u16,
     /// The first of `4 + host_count` consecutive ports, or 0 for any free ports.
     pub port: u16,
     /// The coordinators' timeouts.
@@ -72,6 +74,7 @@ impl ClusterOptions {
             store_program: None,
             data_dir: data_dir.into(),
             host_count: 3,
+            zone_count: 0,
             port: 0,
             timeouts: Timeouts::default(),
             external_store: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sandplane_consensus::Tuning;
 use sandplane_host::RestoreMode;
 use sandplane_lifecycle::{
-    Capacity, CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize,
+    Capacity, CheckpointPolicy, MAX_CLOCK_DRIFT_PPM, SessionId, Timeouts, VmSize, Zone,
 };
 use sandplane_runtime_sim::{MachineConfig, NetworkConfig, StoreConfig};
 use sandplane_snapshot::EngineConfig;
@@ -21,6 +21,8 @@ pub struct ClusterConfig {
     pub replica_count: usize,
     /// Number of hosts.
     pub host_count: usize,
+    /// Number of zones, which hosts and replicas join in turn. With 0 they have none.
+    pub zone_count: usize,
     /// The cluster's timeouts.
     pub timeouts: Timeouts,
     /// Raft's timing and sizes.
@@ -83,6 +85,7 @@ impl Default for ClusterConfig {
         Self {
             replica_count: 3,
             host_count: 3,
+            zone_count: 0,
             timeouts: Timeouts::default(),
             tuning: Tuning::default(),
             segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
@@ -122,6 +125,13 @@ impl ClusterConfig {
     pub fn has_bounded_drift(&self) -> bool {
         let mut drifts = self.clock_drifts_ppm.values().chain([&self.machine.clock_drift_ppm]);
         drifts.all(|drift| drift.unsigned_abs() <= MAX_CLOCK_DRIFT_PPM)
+    }
+
+    /// Returns the zone of a host or a replica: `zone-1` for the first of each, and so on in turn.
+    pub fn get_zone(&self, node: Node) -> Option<Zone> {
+        let (Node::Host(number) | Node::Replica(number)) = node else { return None };
+        let index = (number - 1).checked_rem(self.zone_count)?;
+        Some(format!("zone-{}", index + 1).parse().expect("`zone-N` is a valid zone"))
     }
 
     pub(crate) fn get_cache_purge_interval(&self) -> Duration {

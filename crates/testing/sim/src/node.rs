@@ -296,6 +296,7 @@ impl Cluster {
         let supported_rules = self.start_release(Node::Host(number));
         let config = HostConfig {
             id: self.get_host_id(number),
+            zone: settings.get_zone(Node::Host(number)),
             url: url.clone(),
             coordinator_urls: self.list_replicas().map(Node::to_url).collect(),
             host_tokens: create_token("node").derive_host_token(&self.get_host_id(number)).into(),

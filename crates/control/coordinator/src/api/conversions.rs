@@ -167,6 +167,7 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
         health: host.health(),
         faults: host.faults().iter().collect(),
         vm_count: host.vm_count() - host.count_unconfirmed_vms(),
+        zone: host.zone().cloned(),
         unconfirmed_vm_count: host.count_unconfirmed_vms(),
     }
 }

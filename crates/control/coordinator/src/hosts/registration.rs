@@ -61,6 +61,7 @@ pub(super) async fn register_host(
         has_unassigned_vms,
         is_disk_full: request.is_disk_full,
         supported_rules: request.supported_rules,
+        zone: request.zone,
     };
     // The state below shows the outcome, also of an earlier copy of this request.
     propose_host_command(&node, HostCommand::Register(registration)).await?;

@@ -109,6 +109,7 @@ impl Fixture {
             has_unassigned_vms: false,
             is_disk_full: false,
             supported_rules: RulesVersion::LATEST.to_number(),
+            zone: None,
         }))
     }
 

@@ -48,6 +48,7 @@ pub(crate) async fn register_host(
         listed_vms: counted_vms,
         is_disk_full: health_monitor.is_disk_full_at_start(&runtime).await,
         supported_rules: config.supported_rules.to_number(),
+        zone: config.zone.clone(),
     };
     let (tokens, urls) = (config.host_tokens.clone(), config.coordinator_urls.clone());
     let registration = register_incarnation(&runtime, tokens, urls, request).await?;

@@ -220,10 +220,20 @@ fn format_hosts(hosts: &[Host]) -> String {
             incarnation.to_string(),
             generation.to_string(),
             format_optional((!earlier.is_empty()).then(|| earlier.join(","))),
+            format_optional(host.zone.as_ref()),
         ]
     });
     format_table(
-        ["ID", "STATE", "HEALTH", "VMS", "INCARNATION", "GENERATION", "EARLIER INCARNATIONS"],
+        [
+            "ID",
+            "STATE",
+            "HEALTH",
+            "VMS",
+            "INCARNATION",
+            "GENERATION",
+            "EARLIER INCARNATIONS",
+            "ZONE",
+        ],
         rows,
     )
 }

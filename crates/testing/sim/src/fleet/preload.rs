@@ -124,6 +124,7 @@ impl Preloader {
             has_unassigned_vms: false,
             is_disk_full: false,
             supported_rules: sandplane_lifecycle::RulesVersion::LATEST.to_number(),
+            zone: config.get_zone(Node::Host(1)),
         })))?;
         Ok(preloader)
     }

@@ -10,7 +10,7 @@ use crate::cluster::transaction::Transaction;
 use crate::{
     CallId, Candidate, Capacity, ClusterState, EventCause, Generation, HostId, Incarnation,
     LeaseId, LeaseState, RecoveryPhase, Refusal, RulesVersion, SessionId, Term, VmInventory,
-    VmPlatform, VmReport,
+    VmPlatform, VmReport, Zone,
 };
 
 /// A command on hosts, their leases and their reports.
@@ -202,4 +202,7 @@ pub struct Registration {
     /// The number of the latest rules version that the agent supports.
     #[tag(10)]
     pub supported_rules: u32,
+    /// The host's zone, if it has one.
+    #[tag(11)]
+    pub zone: Option<Zone>,
 }

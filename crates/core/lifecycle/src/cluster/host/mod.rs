@@ -19,7 +19,7 @@ use super::placement::{self, HostLoad};
 use super::{CallId, VmInventory, recovery};
 use crate::{
     Assignment, AssignmentUpdate, Capacity, Generation, HostFaults, HostHealth, HostId, HostState,
-    Incarnation, Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize,
+    Incarnation, Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize, Zone,
 };
 
 /// How long a lease has been silent, in ascending order.
@@ -135,6 +135,8 @@ pub struct Host {
     /// The number of the latest rules version that the agent supports.
     #[tag(25)]
     pub(crate) supported_rules: u32,
+    #[tag(26)]
+    pub(crate) zone: Option<Zone>,
 }
 
 impl Host {
@@ -146,6 +148,11 @@ impl Host {
     /// Returns its agent's base URL.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// Returns the zone with which its agent has registered.
+    pub fn zone(&self) -> Option<&Zone> {
+        self.zone.as_ref()
     }
 
     /// Returns the number of its agent's latest start.

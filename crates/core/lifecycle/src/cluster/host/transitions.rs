@@ -28,6 +28,7 @@ impl Transaction<'_> {
             has_unassigned_vms,
             is_disk_full,
             supported_rules,
+            zone,
         } = registration;
         self.state.check_agent_support(&id, supported_rules)?;
         let previous = self.state.get_host(&id);
@@ -47,6 +48,7 @@ impl Transaction<'_> {
         let mut host = Host {
             url: url.into(),
             supported_rules,
+            zone,
             platform,
             incarnation,
             start_nonce,

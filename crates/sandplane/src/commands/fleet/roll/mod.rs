@@ -4,6 +4,7 @@ mod lock;
 mod state;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -14,7 +15,7 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use sandplane_client::Client;
-use sandplane_lifecycle::{CallId, Generation, HostId, HostState};
+use sandplane_lifecycle::{CallId, Generation, HostId, HostState, Zone};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Host;
 use sandplane_runtime_tokio::create_runtime;
@@ -36,7 +37,7 @@ pub(super) struct RollArguments {
     /// The hosts to roll [default: all]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     only: Vec<HostId>,
-    /// Number of hosts that are out of service at once
+    /// Number of hosts that are out of service at once, all in one zone
     #[arg(long, value_name = "N", default_value = "1")]
     batch_size: NonZeroUsize,
     /// Records the progress, so that the same command continues an interrupted roll
@@ -66,7 +67,9 @@ pub(super) async fn roll_fleet(
     arguments: &RollArguments,
     format: OutputFormat,
 ) -> anyhow::Result<()> {
-    let mut hosts: Vec<_> = client.list_hosts().await?.into_iter().map(|host| host.id).collect();
+    let zones: BTreeMap<_, _> =
+        client.list_hosts().await?.into_iter().map(|host| (host.id, host.zone)).collect();
+    let mut hosts: Vec<_> = zones.keys().cloned().collect();
     if let Some(unknown) = arguments.only.iter().find(|id| !hosts.contains(id)) {
         bail!("host {unknown} does not exist; see `sandplane fleet hosts`");
     }
@@ -77,24 +80,23 @@ pub(super) async fn roll_fleet(
     let only = arguments.only.iter().cloned().collect();
     let state = RollState::open(&arguments.state_file, cluster, &arguments.program, only, hosts)?;
 
-    // Hosts that are already out of service go first, so that they count toward the batch.
-    let mut steps: Vec<_> = state.hosts.clone().into_iter().collect();
-    steps.retain(|(_, step)| !matches!(step, Step::Done));
-    steps.sort_by_key(|(_, step)| matches!(step, Step::Start));
-    let host_count = steps.len();
+    let zone_steps = group_steps_by_zone(&state, &zones);
+    let host_count = state.count_remaining_hosts();
     let progress = create_progress_bar(host_count as u64, "{pos}/{len} hosts");
     let roll = Roll { client, arguments, state: state.into(), lock, progress };
     let failure_count = Cell::new(0);
-    stream::iter(steps)
-        .for_each_concurrent(arguments.batch_size.get(), async |(id, step)| {
-            if failure_count.get() == 0
-                && let Err(error) = roll.roll_host(&id, step).await
-            {
-                roll.report(&id, &format!("{error:#}"));
-                failure_count.set(failure_count.get() + 1);
-            }
-        })
-        .await;
+    for steps in zone_steps {
+        stream::iter(steps)
+            .for_each_concurrent(arguments.batch_size.get(), async |(id, step)| {
+                if failure_count.get() == 0
+                    && let Err(error) = roll.roll_host(&id, step).await
+                {
+                    roll.report(&id, &format!("{error:#}"));
+                    failure_count.set(failure_count.get() + 1);
+                }
+            })
+            .await;
+    }
     roll.progress.finish_and_clear();
     let path = &arguments.state_file;
     if failure_count.get() > 0 {
@@ -112,6 +114,24 @@ pub(super) async fn roll_fleet(
     format
         .print_result(&json!({"host_count": host_count}), format!("rolled {host_count} hosts"))
         .context(crate::RequestApplied)
+}
+
+/// Returns the unfinished hosts of each zone, in the order of the roll. A zone's loss during the roll
+/// then leaves at least one of three zones complete.
+fn group_steps_by_zone(
+    state: &RollState,
+    zones: &BTreeMap<HostId, Option<Zone>>,
+) -> Vec<Vec<(HostId, Step)>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (id, step) in state.hosts.iter().filter(|(_, step)| !matches!(step, Step::Done)) {
+        groups.entry(zones.get(id)).or_default().push((id.clone(), *step));
+    }
+    // Hosts that are already out of service go first, so that they count toward the batch.
+    let is_in_service = |(_, step): &(HostId, Step)| matches!(step, Step::Start);
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.iter_mut().for_each(|steps| steps.sort_by_key(is_in_service));
+    groups.sort_by_key(|steps| is_in_service(&steps[0]));
+    groups
 }
 
 fn is_drained(host: &Host) -> bool {

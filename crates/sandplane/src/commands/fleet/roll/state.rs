@@ -81,7 +81,7 @@ impl RollState {
         Ok(Self { path, ..state })
     }
 
-    fn count_remaining_hosts(&self) -> usize {
+    pub(super) fn count_remaining_hosts(&self) -> usize {
         self.hosts.values().filter(|step| !matches!(step, Step::Done)).count()
     }
 
