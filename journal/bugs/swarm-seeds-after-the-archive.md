@@ -5,4 +5,3 @@ further batch found one more. A seed replays only on its commit. Unless stated, 
 
 | Seed | Commit | Check | What is known |
 |---|---|---|---|
-| 2004399 | 90c3368c | `saved_snapshot_not_restorable` | **A possible loss.** During a recovery every node changes to a wrong bucket, and the replicas begin another recovery. It adopts a VM and records its snapshot, whose manifest a replica then does not find. |

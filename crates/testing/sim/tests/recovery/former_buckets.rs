@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::TimelineId;
+use sandplane_lifecycle::{RecoveryPhase, TimelineId};
 use sandplane_sim::Node;
 
 use crate::support::{Script, Value, assert_result};
@@ -143,4 +143,46 @@ fn bucket_is_recoverable_as_soon_as_it_is_opened() {
         script.read_with_consent().await
     };
     assert_result(None, read_value, Value::Current(1));
+}
+
+#[test]
+fn replay_that_is_restarted_with_a_copy_waits_for_its_own_bucket() {
+    use RecoveryPhase::{Archiving, Fencing, Reconnecting, Surveying};
+    // A current copy has the marker of the recovered timeline. An outdated one has only the backup's.
+    // An agent that restarts before the survey's end is no witness.
+    for (phase, is_copy_current, expected) in [
+        (Fencing, false, Value::AfterConsent(2)),
+        (Surveying, false, Value::AfterConsent(2)),
+        (Archiving, false, Value::Current(2)),
+        (Reconnecting, false, Value::Current(2)),
+        (Reconnecting, true, Value::Current(2)),
+    ] {
+        let read_value = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            let backup = script.client.export_backup().await.unwrap();
+            cluster.copy_store();
+            script.write_value(2).await;
+            script.evict_session().await;
+            cluster.world().sleep(SETTLE_TIME).await;
+            cluster.restore_backup(backup);
+            while cluster.read_committed_state(|state| state.recovery_phase()) != Some(phase) {
+                cluster.world().sleep(Duration::from_micros(200)).await;
+            }
+            if is_copy_current {
+                cluster.copy_store();
+            }
+            cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, true));
+            cluster.world().sleep(3 * SETTLE_TIME).await;
+            let is_copy_bound = cluster.read_committed_state(|state| {
+                let mut addresses = (1..=3).filter_map(|id| state.get_store_address(id));
+                addresses.any(|address| address.ends_with("wrong-store"))
+            });
+            assert!(!is_copy_bound, "phase {phase:?}, is_copy_current {is_copy_current}");
+            cluster.list_servers().for_each(|node| cluster.set_wrong_store(node, false));
+            script.finish_recovery().await;
+            (phase, script.read_with_consent().await)
+        };
+        assert_result(None, read_value, (phase, expected));
+    }
 }

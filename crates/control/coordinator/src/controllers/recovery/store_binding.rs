@@ -202,7 +202,7 @@ async fn ensure_store_binding(node: &Node, engine: &SnapshotEngine) -> Result<()
     if basis == BindingBasis::Marker && !state.is_store_id_from_backup() && !is_outdated {
         match record_address(node, engine, &state).await {
             // An import starts again in each store that it is given.
-            Err(BindingError::Move(_)) if state.recovery_phase().is_some() => {}
+            Err(BindingError::Move(_)) if state.is_importing() => {}
             result => return result,
         }
     }
@@ -267,7 +267,7 @@ async fn check_store_contents(
     engine: &SnapshotEngine,
 ) -> Result<(), BindingError> {
     if let Some(id) = state.get_source_store_id() {
-        return match state.recovery_phase().is_some() && engine.has_marker(id).await? {
+        return match state.is_importing() && engine.has_marker(id).await? {
             true => Ok(()),
             false if engine.has_store_id_marker().await? => Err(BindingError::FormerStore(id)),
             false => Err(BindingError::Missing("marker", Some(id))),

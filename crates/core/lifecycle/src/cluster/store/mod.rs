@@ -118,13 +118,10 @@ impl ClusterState {
             || self.sessions.list_after(None).any(|it| it.saved.is_some())
     }
 
-    /// Returns the id whose marker proves that a store holds this state's objects: during a recovery
+    /// Returns the id whose marker proves that a store holds this state's objects: during an import
     /// that of the backup, and otherwise the current one.
     pub fn get_source_store_id(&self) -> Option<StoreId> {
-        match self.recovery_phase {
-            Some(_) => self.store.backup_store_id,
-            None => self.store_id(),
-        }
+        if self.is_importing() { self.store.backup_store_id } else { self.store_id() }
     }
 
     /// Returns whether a binding in the history of this state has replaced `id`, which a host last learned in
@@ -138,9 +135,13 @@ impl ClusterState {
     /// Returns whether the id is still that of a restored backup. The lost cluster may have replaced
     /// it, so that several stores hold its marker.
     pub fn is_store_id_from_backup(&self) -> bool {
-        self.recovery_phase.is_some()
-            && !self.is_replaying()
-            && self.store_id() == self.store.backup_store_id
+        self.is_importing() && self.store_id() == self.store.backup_store_id
+    }
+
+    /// Returns whether the importer is running. It may start again in another store, whereas the state of
+    /// a replay belongs to the store whose archive it came from.
+    pub fn is_importing(&self) -> bool {
+        self.recovery_phase.is_some() && !self.is_replaying()
     }
 
     /// Returns the current id, if a recovery has bound the store and the hosts have not confirmed it.
