@@ -52,6 +52,8 @@ struct Timer {
     is_expiry_proposed: bool,
     /// The first heartbeat since `started_at` that was answered without a grant.
     first_denied_at: Option<Instant>,
+    /// The latest heartbeat whose grant waits for a renewal to commit.
+    renewal_requested_at: Option<Instant>,
     /// Whether the lease was seen not to be live, so that no later term grants this generation.
     is_degraded: bool,
     /// Whether this term has granted the lease, so that its host has found the leader.
@@ -67,6 +69,7 @@ impl Timer {
             started_at: now,
             is_expiry_proposed: false,
             first_denied_at: None,
+            renewal_requested_at: None,
             is_degraded: false,
             was_heard: false,
             earlier_silence: Duration::ZERO,
@@ -222,6 +225,8 @@ impl LeaseTimers {
         let is_recorded = !host.get_recorded_silence(host.incarnation()).is_zero()
             && !is_bug_planted("r21_recorded_silence_outlives_renewal");
         if lease.state != LeaseState::Live || may_expire || is_recorded {
+            // Commits can stall while confirmations succeed, and that time is not the host's silence.
+            (timer.started_at, timer.renewal_requested_at) = (now, Some(now));
             let lease = LeaseId::new(host, host.incarnation(), lease);
             return GrantDecision::RenewFirst(Command::Host(HostCommand::RenewLease(lease)));
         }
@@ -309,10 +314,11 @@ impl LeaseTimers {
                     .filter(|_| state >= LeaseState::Expired)
                     .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
                 let silence = timeouts.silence_before(state);
+                let renewal_deadline = counted.renewal_requested_at.map(|time| time + silence);
                 counted
                     .get_due_time(silence)
                     .max(self.grace_period_end.min(counted.get_due_time(silence + grace_period)))
-                    .max(retry_deadline.unwrap_or_default())
+                    .max(retry_deadline.max(renewal_deadline).unwrap_or_default())
             };
             let mut transitions = [LeaseState::Suspect, LeaseState::Expired, LeaseState::Lost]
                 .into_iter()

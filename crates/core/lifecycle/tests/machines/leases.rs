@@ -92,6 +92,21 @@ fn silence_without_a_quorum_does_not_count() {
 }
 
 #[test]
+fn heartbeats_that_wait_for_a_renewal_postpone_the_expiry() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (100, Suspect)]);
+    let lease = fixture.get_lease_id("a");
+    let silence = Duration::from_secs(120);
+    fixture.commit(HostCommand::RecordSilence { lease, term: TERM, silence });
+    // No renewal commits.
+    for second in (100..=700).step_by(5) {
+        assert!(matches!(leader.request_grant(&fixture, second), GrantDecision::RenewFirst(_)));
+        leader.assert_states(&mut fixture, &[(second + 4, Suspect)]);
+    }
+    leader.assert_states(&mut fixture, &[(822, Suspect), (823, Expired)]);
+}
+
+#[test]
 fn timers_continue_after_an_outage() {
     let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
     leader.assert_states(&mut fixture, &[(0, Ready), (100, Suspect)]);
