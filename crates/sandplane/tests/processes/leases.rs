@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,9 +13,15 @@ use sandplane_local_cluster::{ClusterError, ProxyFactory};
 use sandplane_runtime_tokio::bind_listener;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep};
 
 use crate::support::{REPLICA_IDS, SECOND, Sandbox, TestCluster};
+
+/// The proxies' own threads. On a test's thread, its process spawns and comparisons would add to the delay.
+static PROXY_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
+});
 
 /// Proxies that delay the requests of hosts to coordinators, and lose none.
 #[derive(Debug, Default)]
@@ -36,6 +42,7 @@ impl ProxyFactory for SlowNetwork {
         if !REPLICA_IDS.contains(&target) || (is_from_replica && !self.delays_replicas) {
             return Ok(address);
         }
+        let _guard = PROXY_RUNTIME.enter();
         let listener = bind_listener(([127, 0, 0, 1], 0).into())?;
         let (proxy_address, delay) = (listener.local_addr()?, self.delay.clone());
         tokio::spawn(async move {
