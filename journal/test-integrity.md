@@ -3,8 +3,9 @@
 ## After release e5be025f
 
 This is an independent model review: the model wrote none of the product and none of these changes. It read the diffs of the simulator's monitor, of `swarm`, of the
-recovery, ordering and process tests, and of the Python cases named below. It wrote the restorations, which had no second review. Of the about 115
-[ported recovery cases](recovery-cases.md) it read only the two that were marked as weaker.
+recovery, ordering and process tests, and of the Python cases named below. It wrote the restorations, which had no second review. A second such model read every diff of the
+[ported recovery cases](recovery-cases.md), of their harness and of `.ci/`, and ran eight of e5be025f's cases unchanged on the importer. Six passed. One ended in its setup, because a rollback
+now reads the whole snapshot, and one with a `not_serving` read on an overloaded machine.
 
 ### Weaker, and restored
 
@@ -14,6 +15,9 @@ recovery, ordering and process tests, and of the Python cases named below. It wr
 | The same check had an exemption, `may_be_deleted`, that nothing set | Removed |
 | `delete_is_kept_without_its_tombstone` kept a restart of the replicas that belonged to the removed mechanism | It recovers at once |
 | The test of a checkpoint on an accepted older VM was replaced by one of the replay, but the importer still chooses among VMs | Ported to the importer, **where it fails**: the given-up VM replaces a confirmed checkpoint, after consent. e5be025f kept it, through the rollback hint. It takes the loss of the archive, so it is now a tested limit, and the manual names the lost checkpoint. |
+| `twice_unlisted_manifest_loses_checkpoint` lost its precondition that a listing omits the manifest. A replay lists none, so **its fault no longer occurred**. | It deletes the archive, and has the precondition again |
+| `restore_lowers_eviction_count`, `repeated_restore_reissues_counters` and `quorum_loss_skips_adoption` ran only the replay, although the importer keeps the code of their bugs | Each also runs with `--import`, with e5be025f's steps and assertions |
+| `agent_restart_blocks_roll` kept its former fault, an outage of the whole store, behind a flag that nothing passed | `agent_restart_blocks_roll_after_store_outage` passes it |
 
 ### Weaker, and not restored
 
@@ -23,9 +27,13 @@ recovery, ordering and process tests, and of the Python cases named below. It wr
 | `r15_replica_marks_its_store` was removed | Its cause was not traced. `orderings/wrong_store.rs` still fails for any write but a challenge to a wrong store. |
 | Partition of 117 to 115 s, round trips of 50 to 25 s and of 9.5 to 3 s | **The promise was lowered, and the product is unchanged.** The last two cases now run their former controls. The first has 2 s more of observation. |
 | Four E2B cases assert the behavior that they reported as a bug | Limits. Each gained an assertion that nothing is lost or rolled back, but a fix would now fail it. |
+| CI runs the lease tests after its concurrent steps, and lowers the priority of the simulations | **Two tests that failed under load no longer get that load**, and [the cause is open](bugs/slow-lease-tests-under-load.md). `.ci/cpu-load` still runs them beside busy loops. |
+| `.ci/cases` omits the expected failures | They could not fail CI. The one that remains is now run only by hand. |
+| `failed_writeback_ends_eager_guest_without_file_attributes` passes if the host refuses the guest | That refusal is the fix, and its message is checked. No guest runs in that case any more. |
 | Three tests of an idle timeout wait for the archive | A documented loss of the last update, which one test asserts |
 | The leader no longer adds the tombstones that 9804ebf omitted, and that test is gone | The mechanism is gone. Ported to the importer, the test finds the session `snapshot_corrupt` instead of `deleted`; no data is served. |
 | The simulated operator abandons a timeline if `open` misses a snapshot and any manifest was ever damaged | Too broad: it hides a wrong refusal in those seeds. Other seeds and the directed tests still fail for one. |
+| A recovery in `swarm` has no copied bucket if a majority of replicas can use the wrong store | That combination left the sweep, because the monitor knows only one true store. Its scripted test moves all nodes together, so **no test recovers in a copy while the hosts keep the original**. |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
 
 ### As strict, or the mechanism is gone
@@ -44,6 +52,12 @@ recovery, ordering and process tests, and of the Python cases named below. It wr
 | The expected-failure seed of `good_copy_not_saved` was removed | Two directed tests replace it |
 | Two tests of FUSE were removed, and the lazy variant of a failed disk request blocks in the supervisor | The mechanism is gone, and the final assertion is the same |
 | The heartbeat test ends its partition at every phase | Changed after its planted half found nothing; the same assertions, on more phases |
+| `served_session_lost` ignores the inherited snapshot of a session whose create has not ended | A false alarm: no create is acknowledged before its first activation. A fork has `was_activated` from its start, and a session whose VM ran still counts. |
+| The other ported cases | Those of the store search delete the archive and keep their assertions. Those of a lost log accepted an alarm or a refusal, and now require the data. Those of a move keep their assertions without a seal. |
+| `.ci/qemu` skips the lazy tests without `/dev/userfaultfd` instead of without FUSE; `.ci/readme` runs simulations at nice 15 | The same tests and commands |
+| `unstarted_guest_saves_unloadable_snapshot` no longer waits for the writeback of a FUSE file | The mechanism is gone. It now checks each of five rounds instead of the last one. |
+| `max_unsaved_age_exceeded` counts from the first unsaved write instead of the checkpoint's reply | That is the promise, and the tolerance is 5 ms |
+| The simulated operator imports if no segment exists, and repeats a stale consent once | `archive_not_replayable` still fails for lost segments, and the importer's checks apply |
 | The late checkpoint in the history's checker, `rollback_to_damaged_snapshot`, the rollback's wait for its activation, the restore sweep in two forms | Stricter |
 
 ## The 23 tests that were loosened before release 9804ebf

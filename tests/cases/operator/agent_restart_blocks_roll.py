@@ -34,7 +34,7 @@ def check_roll():
     result = subprocess.run(argv, capture_output=True, text=True, timeout=60)
     cluster.store.process.send_signal(signal.SIGCONT)
     host.store_proxy.is_blocked = False
-    expected_error = "repeat the request" if "--whole-store" in sys.argv else "the drain took over"
+    expected_error = "the roll stopped" if "--whole-store" in sys.argv else "the drain took over"
     assert expected_error in result.stderr, f"the first roll: {result.stderr}"
     if "--control" not in sys.argv:
         host.stop_process(signal.SIGTERM)

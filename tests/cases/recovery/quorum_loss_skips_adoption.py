@@ -5,7 +5,8 @@ Steps: on each of 4 hosts, checkpoint a session with `old` and write `new`. Rest
 last phase, drop all packets between nodes for 7 s, longer than --suspect-timeout. Follow operations.md: wait for
 /readyz, check that every host is `ready`, and resume each session without a rollback. Needs root and /dev/net/tun.
 Expected: every session has `new`.
-With --control no packet is dropped.
+With --control no packet is dropped. With --import the archived log is deleted before each restore, the outage begins
+with the adoption phase, and each resume has allow_rollback.
 """
 
 import sys
@@ -16,9 +17,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import check_that, map_concurrently, run_case, send_request, wait_until
 from harness.leads_support import IS_CONTROL
 from harness.lifecycle_support import PacketLinkCluster
-from harness.recovery_support import HostSupervisor, start_restore, write_backup
+from harness.recovery_support import HostSupervisor, delete_archive, start_restore, write_backup
 
 HOST_COUNT, MAX_ROUND_COUNT = 4, 4
+IS_IMPORT = "--import" in sys.argv
+LAST_PHASE = b"Adopting" if IS_IMPORT else b"Reconnecting"
 
 
 def run_round(cluster, prefix):
@@ -29,12 +32,14 @@ def run_round(cluster, prefix):
         cluster.write_disk(cluster.resume_session(session_id, host=name), b"new")
     backup_path = write_backup(cluster)
     log_offsets = {node: node.log_path.stat().st_size for node in cluster.coordinators}
+    if IS_IMPORT:
+        delete_archive(cluster)
     start_restore(cluster, backup_path)
 
-    def is_reconnecting():
-        return any(b"Reconnecting" in node.log_path.read_bytes()[offset:] for node, offset in log_offsets.items())
+    def is_in_last_phase():
+        return any(LAST_PHASE in node.log_path.read_bytes()[offset:] for node, offset in log_offsets.items())
 
-    assert wait_until(is_reconnecting, 60, 0.002), "no replica logged the last phase"
+    assert wait_until(is_in_last_phase, 60, 0.002), "no replica logged the last phase"
     links = [cluster.get_link_address(source, target) for source in (None, *cluster.nodes) for target in cluster.nodes]
     cluster.set_blocked(links, not IS_CONTROL)
     time.sleep(0 if IS_CONTROL else 7)
@@ -49,7 +54,11 @@ def run_round(cluster, prefix):
 
     def resume_and_read(session_id):
         for _ in range(20):
-            response = cluster.send_command(session_id, "resume", {}, coordinator=node)
+            body = {}
+            if IS_IMPORT:
+                session = cluster.call_api("GET", f"sessions/{session_id}", coordinator=node).json
+                body = {"allow_rollback": True, "epoch": session.get("epoch")}
+            response = cluster.send_command(session_id, "resume", body, coordinator=node)
             if response.status == 200:
                 return cluster.read_disk(session_id, 3).body
             print(f"resume of {session_id}: {response}")

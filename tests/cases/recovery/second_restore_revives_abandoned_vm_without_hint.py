@@ -2,7 +2,7 @@
 """A VM that the acceptance of an older VM gave up must not return, even if no hint or manifest followed.
 
 Steps and expected result: those of second_restore_prefers_abandoned_vm.py with --no-puts and --unsaved.
-With --control the replicas can store their hint.
+With --control the replicas can write to the store.
 """
 
 import runpy
