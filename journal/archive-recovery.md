@@ -91,10 +91,33 @@ The sweep accepts exactly that loss: a name, or an inherited snapshot, that the 
 or if such a fork's VM is destroyed with contents other than the inherited ones.
 
 An earlier run, of uncommitted code, once reported a fork's VM as destroyed with unsaved writes. Its seed was not recorded, and it has not been reproduced: not in 288 seeds with a family
-and this check, nor in 150 at the commit that had turned forks off, where nearly every run ends at the first lost fork.
+and this check, nor in 150 at the commit that had turned forks off, where nearly every run ends at the first lost fork. Seeds 60 to 1,199 did not show it either.
 
-Seeds 763 and 861 fail in the bucket move of the fault injector: the open is refused because the store lacks the seal. In 763 the timeline was sealed after the import, before the new
-archive had its first segment. That is not fixed.
+## A discarded VM in an import
+
+A rollback that continues on a recovered VM keeps that VM's id, so a VM that it discarded can have a higher one. The hints that showed this were
+removed with the archive. An import then adopted the discarded VM, and saved it over the kept VM's checkpoints. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Prefer the snapshot with the later incarnation | Wrong: an adopted VM is also saved under a new incarnation without any consent, and a newer VM must then replace it. |
+| The archiver stores a hint before it announces the segment | Every rollback pays a PUT, and a bucket that lost its archive may have lost that object too. |
+| The host stores a hint before each manifest, as in e5be025f | The proof and the data are still two objects. |
+| Each manifest of the kept VM has the rollback | Chosen. The proof cannot be lost without the data. The search reads one more manifest for each VM that has outlived a recovery. |
+
+If that manifest is unreadable, the session is dead and the other VM stays frozen until it is read. The upload waits until the rollback is archived, since a replay could
+otherwise undo a rollback that a manifest names. Until the first such manifest, the kept VM has only unsaved writes. For those the answering replica stores a hint, with a timeout of 1 s.
+
+## A late segment after an import
+
+Seeds 101, 763 and 861 of the import sweep failed in a bucket move, for lack of the seal. The first guess, a seal before the new archive's first segment, was wrong. A paused
+writer of the lost cluster had stored segment 701 after the new archive had begun again at 0. That writer was fenced, but every reader took its segment for the end, so a later replay would have failed too.
+An import now continues the archive at its counter floor, above every number that the lost cluster can use. Choosing the end by timeline was rejected: the new archive would later run into that segment.
+
+## Outdated copies
+
+Seeds 417 and 638 give all nodes a copy of the bucket from an earlier import, and import again. The copy has the marker that every host knows, and without an archive nothing shows that
+it is outdated. The cluster's bucket is not changed. This remains a limit.
 
 ## Switches
 

@@ -53,3 +53,8 @@ The merge keeps the later idle timeout and the later session (`restore-reverts-u
 **Tests.** `checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint`,
 `manifest_waits_for_its_rollback_hint_which_replaces_no_later_one`, and the case
 `recovery/second_restore_prefers_abandoned_vm_without_hint`.
+
+## After the archived log
+
+The hints were removed with the archive, so the loss returned for a recovery without it. Each manifest of the kept VM now has the rollback; see
+[archive-recovery.md](../archive-recovery.md#a-discarded-vm-in-an-import). Test: `import_keeps_the_older_vm_on_which_a_rollback_continued`.

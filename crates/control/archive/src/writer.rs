@@ -111,9 +111,27 @@ impl Archive {
         previous: Option<&ArchiveEnd>,
         timeline: TimelineId,
     ) -> Result<ArchiveEnd, ArchiveError> {
-        let opening = self.create_segment(previous, &create_opening(previous, timeline)).await?;
-        let end = self.check_retained(opening).await?;
-        if end.position.timeline != timeline {
+        self.store_opening(previous, &create_opening(previous, timeline)).await
+    }
+
+    /// Begins `timeline` at `sequence`, without a predecessor or a base. The call can be repeated.
+    pub async fn restart_at(
+        &self,
+        sequence: u64,
+        timeline: TimelineId,
+    ) -> Result<ArchiveEnd, ArchiveError> {
+        let mut opening = create_opening(None, timeline);
+        opening.position.sequence = sequence;
+        self.store_opening(None, &opening).await
+    }
+
+    async fn store_opening(
+        &self,
+        previous: Option<&ArchiveEnd>,
+        opening: &Segment,
+    ) -> Result<ArchiveEnd, ArchiveError> {
+        let end = self.check_retained(self.create_segment(previous, opening).await?).await?;
+        if end.position.timeline != opening.position.timeline {
             return Err(ArchiveError::Conflict);
         }
         Ok(end)
@@ -132,14 +150,18 @@ impl Archive {
 
     /// Replaces the condition on a store that ignores it. Concurrent writers can still overwrite each
     /// other's segments. The next call detects that for the last one, and a replay reads the copy of any other.
-    async fn is_end(&self, end: Option<&ArchiveEnd>) -> Result<bool, ArchiveError> {
-        let Some(end) = end else { return Ok(self.read_segment(0).await?.is_none()) };
-        let sequence = end.position.sequence;
-        if end.is_damaged {
-            return Ok(self.read_segment(sequence + 1).await?.is_none());
-        }
-        let (stored, successor) =
-            futures::try_join!(self.read_segment(sequence), self.read_segment(sequence + 1))?;
+    async fn is_end(
+        &self,
+        end: Option<&ArchiveEnd>,
+        next_sequence: u64,
+    ) -> Result<bool, ArchiveError> {
+        let Some(end) = end.filter(|end| !end.is_damaged) else {
+            return Ok(self.read_segment(next_sequence).await?.is_none());
+        };
+        let (stored, successor) = futures::try_join!(
+            self.read_segment(end.position.sequence),
+            self.read_segment(next_sequence)
+        )?;
         if stored.is_none_or(|(stored_end, _)| stored_end != *end) {
             return Err(ArchiveError::Conflict);
         }
@@ -165,7 +187,11 @@ impl Archive {
         let (sequence, (mut end, bytes)) = (segment.position.sequence, segment.encode());
         let may_create = self.probe_condition().await? || {
             let key = self.keys.format_copy_key(sequence, end.hash);
-            futures::try_join!(self.is_end(previous), self.create_object(&key, bytes.clone()))?.0
+            futures::try_join!(
+                self.is_end(previous, sequence),
+                self.create_object(&key, bytes.clone())
+            )?
+            .0
         };
         let is_created = may_create
             && self.create_object(&self.keys.format_segment_key(sequence), bytes).await?;

@@ -8,8 +8,8 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, SessionId, SessionLineage,
-    SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
+    SessionLineage, SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
 /// The state toward which a host drives a VM.
@@ -121,6 +121,12 @@ pub struct Assignment {
     /// The host neither runs nor destroys the VM until the log is archived up to this index (R29).
     #[tag(25)]
     pub required_index: LogIndex,
+    /// What each manifest must say if the session's latest rollback continued on this VM.
+    #[tag(60)]
+    pub rollback_hint: Option<Box<RecordHint>>,
+    /// The session's number of completed rollbacks.
+    #[tag(61)]
+    pub rollback_count: u64,
     /// Whether the entry that recorded `saved` is not known to be archived.
     #[tag(26)]
     pub is_save_unarchived: bool,

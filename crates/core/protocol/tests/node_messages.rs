@@ -45,6 +45,8 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         absent_in: None,
         vm_reboot_count: 0,
         required_index: Default::default(),
+        rollback_hint: None,
+        rollback_count: 0,
         is_save_unarchived: false,
         suspended_eviction: None,
         pending_checkpoint: Some(index),

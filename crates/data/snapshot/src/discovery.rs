@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{Stream, StreamExt, stream};
 use sandplane_lifecycle::{
-    FoundManifest, FoundSnapshot, ManifestDigest, SearchResult, SessionId, SnapshotId,
+    FoundManifest, FoundSnapshot, ManifestDigest, RecordHint, SearchResult, SessionId, SnapshotId,
     SnapshotOrigin, SnapshotRef,
 };
 use sandplane_runtime::{CpuWork, StoreError};
@@ -23,6 +23,9 @@ use crate::{RestoreError, SnapshotEngine, StallError, check_listable_name};
 const MAX_CONCURRENT_LISTINGS: usize = 4;
 /// Number of stalled reads after which a manifest is unreadable. One can be an outage that has ended.
 const REQUIRED_STALLS: u32 = 2;
+
+/// A manifest, and the rollback that continued on its VM.
+type HintedManifest = (FoundManifest, Option<Box<RecordHint>>);
 
 /// A session that has objects or a tombstone in the store.
 #[derive(Clone, Debug)]
@@ -164,6 +167,39 @@ impl SnapshotEngine {
         Ok(())
     }
 
+    /// Returns the hints in the newest manifest of each VM that has outlived a recovery. A rollback can have
+    /// continued on such a VM, and discarded VMs with higher ids. If that manifest is unreadable, the
+    /// manifests of those VMs are dropped from `session`.
+    pub async fn read_rollback_hints(
+        &self,
+        session: &mut ListedSession,
+    ) -> Result<Vec<RecordHint>, RestoreError> {
+        let mut snapshots = self.list_manifests(session);
+        snapshots.retain(|(id, _)| id.follows_recovery_of(id.vm));
+        snapshots.sort_by_key(|(id, _)| *id);
+        let newest_ids = BTreeMap::from_iter(snapshots.iter().map(|(id, _)| (id.vm, *id)));
+        let mut hints = Vec::new();
+        for newest_id in newest_ids.into_values() {
+            let mut is_readable = false;
+            for (_, snapshot) in snapshots.iter().filter(|(id, _)| *id == newest_id) {
+                if let Some((_, hint)) = self.try_read_manifest(snapshot, &session.lengths).await? {
+                    hints.extend(hint.map(|hint| *hint));
+                    is_readable = true;
+                }
+            }
+            session.retain_manifests(|id| is_readable || !newest_id.may_supersede(id.vm));
+        }
+        Ok(hints)
+    }
+
+    fn list_manifests(&self, session: &ListedSession) -> Vec<(SnapshotId, SnapshotRef)> {
+        let snapshots = session.lengths.iter().filter_map(|(key, &length)| {
+            let snapshot = self.parse_manifest_key(key, length)?;
+            Some((snapshot.snapshot_id()?, snapshot))
+        });
+        snapshots.collect()
+    }
+
     /// Like [`Self::find_newest_manifest`], unless the session is deleted. `counter_floors` is the result
     /// of [`Self::list_counter_floors`].
     pub async fn find_newest_snapshot(
@@ -183,20 +219,18 @@ impl SnapshotEngine {
         &self,
         session: &ListedSession,
     ) -> Result<SearchResult, RestoreError> {
-        let mut snapshots: Vec<_> = (session.lengths.iter())
-            .filter_map(|(key, &length)| self.parse_manifest_key(key, length))
-            .collect();
+        let mut snapshots = self.list_manifests(session);
         // An upload that was restarted has stored several manifests of one capture.
-        let newest_id = snapshots.iter().filter_map(SnapshotRef::snapshot_id).max();
-        snapshots.retain(|snapshot| snapshot.snapshot_id() == newest_id);
+        let newest_id = snapshots.iter().map(|(id, _)| *id).max();
+        snapshots.retain(|(id, _)| Some(*id) == newest_id);
         let mut result = SearchResult::NoManifest;
-        for snapshot in snapshots {
+        for (_, snapshot) in snapshots {
             match self.try_read_manifest(&snapshot, &session.lengths).await? {
-                Some(manifest) if manifest.is_complete => {
+                Some((manifest, _)) if manifest.is_complete => {
                     return Ok(SearchResult::Manifest(manifest.into()));
                 }
                 Some(_) if matches!(result, SearchResult::Unreadable(_)) => {}
-                Some(manifest) => result = SearchResult::Manifest(manifest.into()),
+                Some((manifest, _)) => result = SearchResult::Manifest(manifest.into()),
                 None => result = SearchResult::Unreadable(snapshot),
             }
         }
@@ -209,7 +243,7 @@ impl SnapshotEngine {
         &self,
         listed: &SnapshotRef,
         lengths: &BTreeMap<String, u64>,
-    ) -> Result<Option<FoundManifest>, RestoreError> {
+    ) -> Result<Option<HintedManifest>, RestoreError> {
         for _ in 0..REQUIRED_STALLS {
             match self.read_found_manifest(listed, lengths).await {
                 Ok(manifest) => return Ok(Some(manifest)),
@@ -228,7 +262,7 @@ impl SnapshotEngine {
     pub async fn reread_manifest(
         &self,
         snapshot: &SnapshotRef,
-    ) -> Result<FoundManifest, RestoreError> {
+    ) -> Result<HintedManifest, RestoreError> {
         let keys = &self.shared.keys;
         let prefix = keys.format_owner_prefix(&snapshot.origin);
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
@@ -251,7 +285,7 @@ impl SnapshotEngine {
         &self,
         listed: &SnapshotRef,
         lengths: &BTreeMap<String, u64>,
-    ) -> Result<FoundManifest, RestoreError> {
+    ) -> Result<HintedManifest, RestoreError> {
         let operation = Operation::new(&self.shared);
         let (digest, manifest) = operation.read_listed_manifest(listed).await?;
         let packs = PackPages::from_manifest(&manifest, &listed.origin);
@@ -262,10 +296,10 @@ impl SnapshotEngine {
             let key = operation.format_pack_key(source);
             lengths.get(&key).or(lent_lengths.get(&key)) == Some(&source.pack.length())
         });
-        let Manifest { geometry, template, lineage, .. } = manifest;
+        let Manifest { geometry, template, lineage, rollback_hint, .. } = manifest;
         let snapshot = SnapshotRef { origin: listed.origin.clone(), manifest: digest };
         let found = FoundSnapshot { snapshot, size: geometry.size, template };
-        Ok(FoundManifest { found, lineage, is_complete })
+        Ok((FoundManifest { found, lineage, is_complete }, rollback_hint))
     }
 }
 

@@ -19,15 +19,15 @@ use crate::{SnapshotEngine, StallError};
 const MAGIC: &[u8; 4] = b"SPHN";
 /// The key and length of a session's latest manifest, and of its parent.
 const SNAPSHOTS: &str = "snapshots";
-/// A session's [`RecordHint`], from a replica of a release without an archived log.
+/// A session's [`RecordHint`], from a replica.
 const RECORDS: &str = "records";
-/// The same, from the host of a rollback's VM.
+/// The same, from a host of release e5be025f.
 const ROLLBACKS: &str = "rollbacks";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
 
 impl SnapshotEngine {
-    /// Stores `hint` as release e5be025f did. Only the tests of the importer call this.
+    /// Replaces the replicas' hint about a session.
     pub async fn write_record_hint(&self, hint: &RecordHint) -> Result<(), StallError> {
         let operation = Operation::new(&self.shared);
         operation.write_hint(RECORDS, hint.session.as_str(), hint).await

@@ -141,6 +141,7 @@ const CATALOG: &[PlantedBug] = &[
         "r14_compaction_hides_lost_log",
         "testing/sim/tests/recovery/archive_comparison.rs",
     ),
+    expect_test("r14_manifest_omits_rollback", "testing/sim/tests/recovery/replay.rs"),
     expect_test("r14_discarded_capture_returns", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r14_rollback_trusts_first_listing", BACKUPS_TEST),
     expect_test("r14_rollback_trusts_listings", BACKUPS_TEST),

@@ -29,7 +29,9 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::{prepare_recovered_session, read_recovered_state};
+use crate::controllers::recovery::{
+    prepare_recovered_session, read_recovered_state, store_rollback_hint,
+};
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::hosts::bindings::BindingWatch;
 use crate::node::{Node, ReturnedBinding};
@@ -155,6 +157,9 @@ async fn make_active(
         let error = match outcome {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
                 Ok((session, eviction_count)) if session.state == SessionState::Active => {
+                    if request.options.allow_rollback {
+                        store_rollback_hint(node, id).await;
+                    }
                     publish_event(|| ReturnedBinding(id.clone(), session.epoch));
                     return Ok((session, eviction_count));
                 }

@@ -2,10 +2,11 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{Either, select};
 use sandplane_lifecycle::{
-    ManifestDigest, Observation, SessionLineage, SnapshotOrigin, UploadPlan,
+    ManifestDigest, Observation, RecordHint, SessionLineage, SnapshotOrigin, UploadPlan,
 };
 use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -14,6 +15,8 @@ use sandplane_vm::{Vm, VmError};
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::create_hint;
 use crate::vm::paging::MissingPageSupply;
+
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Captures `vm` and uploads the capture. No timeout applies: a capture takes time in proportion to
 /// the VM's size, and the engine retries for as long as the store fails.
@@ -83,6 +86,7 @@ async fn capture_and_upload(
         handle: slot.upload_handle.clone(),
         rewrite: is_rewrite.then_some(rewrite),
         lineage: Some(SessionLineage { vm_reboot_count, ..assignment.to_lineage() }),
+        rollback_hint: wait_for_rollback_hint(host, slot).await,
     };
     let upload = pin!(host.engine.upload_with_options(request, options));
     match select(pin!(wait_for_replaceable_capture(slot)), upload).await {
@@ -91,6 +95,21 @@ async fn capture_and_upload(
             Err(UploadError::Capture(error))
         }
         Either::Right((result, _)) => Ok(result?.manifest),
+    }
+}
+
+/// Returns the hint of the VM's current assignment, because a capture can hold writes that followed a
+/// rollback which its plan predates. A recovery can undo a rollback until that is archived.
+async fn wait_for_rollback_hint(host: &Host, slot: &VmSlot) -> Option<Box<RecordHint>> {
+    loop {
+        let (hint, is_awaiting_archive) = host.with_machine(slot, |machine, view| {
+            let hint = machine.assignment().and_then(|assignment| assignment.rollback_hint.clone());
+            (hint, machine.is_awaiting_archive(view))
+        });
+        if hint.is_none() || !is_awaiting_archive {
+            return hint.filter(|_| !is_bug_planted("r14_manifest_omits_rollback"));
+        }
+        host.runtime.sleep(ARCHIVE_POLL_INTERVAL).await;
     }
 }
 

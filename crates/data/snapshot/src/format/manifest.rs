@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
-    ManifestDigest, PackLocation, SessionId, SessionLineage, SnapshotId, SnapshotOrigin,
-    SnapshotRef,
+    ManifestDigest, PackLocation, RecordHint, SessionId, SessionLineage, SnapshotId,
+    SnapshotOrigin, SnapshotRef,
 };
 use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Device, Geometry};
@@ -27,7 +27,7 @@ pub(crate) const MAGIC: &[u8; 4] = b"SPMF";
 const HISTORY_VERSION: u8 = 3;
 /// The version that appends a [`SessionLineage`] to the history.
 const LINEAGE_VERSION: u8 = 4;
-/// The version that makes the lineage optional, and appends the [`PackOwners`].
+/// The version that makes the lineage optional, and appends the [`PackOwners`] and the rollback hint.
 const OWNER_VERSION: u8 = 5;
 pub(crate) const MAX_WORKING_SET_PACKS: usize = ManifestDigest::MAX_WORKING_SET_PACKS;
 
@@ -67,6 +67,9 @@ pub(crate) struct Manifest {
     /// Encoded after the history. A template's manifest has none.
     #[serde(skip)]
     pub(crate) lineage: Option<SessionLineage>,
+    /// The rollback that continued on the captured VM. Encoded last.
+    #[serde(skip)]
+    pub(crate) rollback_hint: Option<Box<RecordHint>>,
 }
 
 impl PackEntry {
@@ -96,8 +99,9 @@ impl Manifest {
             }
         }
         Bytes::from(match &self.lineage {
-            lineage if !owners.is_empty() => {
-                encode_record(MAGIC, OWNER_VERSION, &(self, &self.history, lineage, owners))
+            lineage if !owners.is_empty() || self.rollback_hint.is_some() => {
+                let fields = (self, &self.history, lineage, owners, &self.rollback_hint);
+                encode_record(MAGIC, OWNER_VERSION, &fields)
             }
             Some(lineage) => encode_record(MAGIC, LINEAGE_VERSION, &(self, &self.history, lineage)),
             None => encode_record(MAGIC, HISTORY_VERSION, &(self, &self.history)),
@@ -143,7 +147,7 @@ impl Manifest {
         }
         if version >= OWNER_VERSION {
             let owners;
-            ((manifest.lineage, owners), rest) = decode_value(rest)?;
+            ((manifest.lineage, owners, manifest.rollback_hint), rest) = decode_value(rest)?;
             manifest.assign_owners(owners)?;
         }
         ensure!(rest.is_empty(), "{} bytes follow the manifest", rest.len());

@@ -60,6 +60,7 @@ fn create_manifest() -> Manifest {
             ..AccessHistory::default()
         },
         lineage: Some(SessionLineage { first_epoch: Epoch(2), ..SessionLineage::default() }),
+        rollback_hint: None,
     }
 }
 

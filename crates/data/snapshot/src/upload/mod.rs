@@ -17,7 +17,9 @@ use std::sync::atomic::Ordering;
 
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{SessionLineage, SnapshotOrigin, SnapshotRef, UploadPriority};
+use sandplane_lifecycle::{
+    RecordHint, SessionLineage, SnapshotOrigin, SnapshotRef, UploadPriority,
+};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Capture, Geometry};
@@ -66,6 +68,8 @@ pub struct UploadOptions {
     pub rewrite: Option<Rewrite>,
     /// What the manifest says about the session, for a recovery from a backup.
     pub lineage: Option<SessionLineage>,
+    /// Shows such a recovery that the captured VM has replaced VMs with higher ids.
+    pub rollback_hint: Option<Box<RecordHint>>,
 }
 
 /// Why one attempt at an upload ended.
@@ -102,6 +106,7 @@ struct Upload<'a> {
     working_set_hint: WorkingSetHint,
     rewrite: Option<Rewrite>,
     lineage: Option<SessionLineage>,
+    rollback_hint: Option<Box<RecordHint>>,
     /// Whether an earlier attempt could not read an object that it would have depended on.
     has_unusable_dependency: bool,
     queued: QueuedUpload,
@@ -154,6 +159,7 @@ impl SnapshotEngine {
             working_set_hint: options.working_set,
             rewrite: options.rewrite,
             lineage: options.lineage,
+            rollback_hint: options.rollback_hint,
             has_unusable_dependency: false,
             queued: self.shared.upload_scheduler.add_upload(options.handle),
             admission: tokio::sync::Mutex::new(()),
@@ -249,6 +255,7 @@ impl Upload<'_> {
             working_set: prediction.working_set,
             history: prediction.history,
             lineage: self.lineage.clone(),
+            rollback_hint: self.rollback_hint.clone(),
             packs: packs.iter().map(|pack| pack.to_entry(&self.request.origin)).collect(),
             device_state: self.request.capture.info().device_state.clone(),
         };

@@ -40,7 +40,10 @@ fn search_reports_the_newest_manifest_although_an_older_one_is_usable() {
         let SearchResult::Unreadable(listed) = search_store(&fixture).await else { panic!() };
         assert_eq!(listed.origin, newest.origin);
         fixture.store.objects.lock().insert(key, data);
-        assert_eq!(fixture.engine.reread_manifest(&listed).await, Ok(*intact));
+        assert_eq!(
+            fixture.engine.reread_manifest(&listed).await.map(|(found, _)| found),
+            Ok(*intact)
+        );
 
         let [key] = fixture.store.find_keys(&directory, ".pack").try_into().unwrap();
         fixture.store.objects.lock().remove(&key);
@@ -107,7 +110,10 @@ fn newest_manifest_whose_reads_fail_is_unreadable_only_while_the_marker_is_reada
         let Ok(SearchResult::Unreadable(unreadable)) = search().await else { panic!() };
         assert_eq!(unreadable.origin, newest.origin);
         fixture.store.clear_faults();
-        assert_eq!(fixture.engine.reread_manifest(&unreadable).await, Ok(*intact));
+        assert_eq!(
+            fixture.engine.reread_manifest(&unreadable).await.map(|(found, _)| found),
+            Ok(*intact)
+        );
     });
 }
 

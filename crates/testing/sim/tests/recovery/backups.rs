@@ -292,9 +292,8 @@ fn restore_keeps_the_idle_timeout_of_an_unsaved_session() {
     }
 }
 
-/// A limit: only the archive records which VM a rollback gave up. A replay returns the value 4.
 #[test]
-fn import_prefers_a_given_up_vm_to_the_checkpoint_of_an_accepted_older_one() {
+fn import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one() {
     for is_discarded_vm_saved in [false, true] {
         let read_recovered_value = async |script: &Script| {
             let (cluster, store) = (&script.cluster, script.cluster.store());
@@ -334,7 +333,7 @@ fn import_prefers_a_given_up_vm_to_the_checkpoint_of_an_accepted_older_one() {
             script.accept_rollback().await.unwrap();
             script.read_value().await
         };
-        assert_result(None, read_recovered_value, 3);
+        assert_result(None, read_recovered_value, 4);
     }
 }
 

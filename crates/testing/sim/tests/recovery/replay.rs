@@ -230,52 +230,137 @@ fn second_recovery_keeps_the_older_vm_on_which_a_rollback_continued() {
     for (is_discarded_vm_stored, is_kept_vm_saved) in
         [(false, false), (false, true), (true, false), (true, true)]
     {
-        check_kept_older_vm(is_discarded_vm_stored, is_kept_vm_saved);
+        let read_value = async |script: &Script| {
+            continue_on_older_vm(script, is_discarded_vm_stored, is_kept_vm_saved).await;
+            script.restore_backup(create_backup(script)).await;
+            script.read_with_consent().await
+        };
+        assert_result(None, read_value, AfterConsent(3));
     }
 }
 
-fn check_kept_older_vm(is_discarded_vm_stored: bool, is_kept_vm_saved: bool) {
-    let read_value = async |script: &Script| {
-        let cluster = &script.cluster;
-        script.create_idle_session(9).await;
-        script.resume_on_host(2).await.unwrap();
-        script.write_value(1).await;
-        // The report of the final snapshot follows the archiving of that snapshot.
-        let is_final = |report: &VmReport| matches!(&report.event, VmEvent::SnapshotStored(stored) if stored.purpose != SnapshotPurpose::Checkpoint);
-        let network = cluster.world().network();
-        network.set_filter(move |message| {
-            decode_reports(message)?.iter().any(is_final).then_some(MessageAction::Drop)
-        });
-        script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
-        script.set_archive_stalled(true).await;
-        network.set_filter(|_| None);
-        script.wait_for_session_state(SessionState::Idle).await;
-        script.resume_on_host(1).await.unwrap();
-        script.write_value(2).await;
-        assert_eq!(cluster.get_vms(2).get_vms().len(), 1, "the retirement is in the tail");
-        if is_discarded_vm_stored {
-            store_unarchived_checkpoint(script).await;
-        }
-        lose_replicas(script).await;
-        cluster.kill_node(HOST);
-        // This keeps the first VM from being saved and destroyed.
-        cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), true);
-        script.restore_backup(create_backup(script)).await;
-        assert_eq!(script.read_with_consent().await, AfterConsent(1));
-        script.write_value(3).await;
+#[test]
+fn import_keeps_the_older_vm_on_which_a_rollback_continued() {
+    for (is_discarded_vm_stored, is_kept_vm_saved) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let read_value = async |script: &Script| {
+            let backup = script.client.export_backup().await.unwrap();
+            continue_on_older_vm(script, is_discarded_vm_stored, is_kept_vm_saved).await;
+            if is_kept_vm_saved {
+                remove_record_hint(script);
+            }
+            script.import_backup(backup).await;
+            script.cluster.world().sleep(Duration::from_secs(30)).await;
+            script.read_with_consent().await
+        };
+        assert_result(None, read_value, AfterConsent(3));
         if is_kept_vm_saved {
-            cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
-            script.save_checkpoint().await;
-            cluster.cut_power(Node::Host(2));
+            assert_result(Some("r14_manifest_omits_rollback"), read_value, AfterConsent(2));
         }
-        lose_replicas(script).await;
-        cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
-        restart_node(script, Node::Host(2));
-        cluster.start_node(HOST);
+    }
+}
+
+#[test]
+fn import_keeps_both_vms_while_the_manifest_that_orders_them_is_unreadable() {
+    for is_discarded_vm_stored in [false, true] {
+        let read_value = async |script: &Script| {
+            let (cluster, store) = (&script.cluster, script.cluster.store());
+            let backup = script.client.export_backup().await.unwrap();
+            continue_on_older_vm(script, is_discarded_vm_stored, true).await;
+            remove_record_hint(script);
+            let saved_id = cluster
+                .read_committed_state(|state| state.get_session(&script.id)?.saved_id())
+                .unwrap();
+            let key = script.find_key(|key| {
+                key.contains(&format!("/{saved_id}/")) && key.ends_with(".manifest")
+            });
+            store.damage_object(&key, ObjectDamage::InvertedByte(20));
+            script.import_backup(backup).await;
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            script.accept_rollback().await.unwrap_err();
+            assert_eq!(cluster.get_vms(1).get_vms().len(), 1, "the discarded VM is kept");
+            store.repair_object(&key);
+            script.client.resume_session(&script.id, &Default::default()).await.unwrap_err();
+            cluster.world().sleep(Duration::from_secs(30)).await;
+            script.read_with_consent().await
+        };
+        assert_result(None, read_value, AfterConsent(3));
+    }
+}
+
+#[test]
+fn late_segment_of_a_lost_archive_does_not_hide_the_one_that_an_import_began() {
+    let read_value = async |script: &Script| {
+        let (cluster, store) = (&script.cluster, script.cluster.store());
+        let backup = script.client.export_backup().await.unwrap();
+        script.create_idle_session(1).await;
+        for _ in 0..20 {
+            script.write_value(1).await;
+            script.evict_session().await;
+        }
+        let key = script.list_segment_keys().pop().unwrap();
+        let late_segment = store.get_object(&key).unwrap();
+        script.import_backup(backup).await;
+        assert_eq!(script.read_with_consent().await, AfterConsent(1));
+        script.write_value(2).await;
+        store.insert_object(&key, late_segment);
+        let timeline = cluster.get_timeline().unwrap();
+        script.client.seal_timeline(timeline).await.unwrap();
+        script.client.open_timeline_after(timeline).await.unwrap();
         script.restore_backup(create_backup(script)).await;
         script.read_with_consent().await
     };
-    assert_result(None, read_value, AfterConsent(3));
+    assert_result(None, read_value, Current(2));
+}
+
+fn remove_record_hint(script: &Script) {
+    script.cluster.store().remove_object(&script.find_key(|key| key.contains("/hints/records/")));
+}
+
+/// Lets a recovery find only the older of two VMs, and writes the value 3 there. The newer has the value 2.
+/// Returns with both hosts running, and the replicas off.
+async fn continue_on_older_vm(
+    script: &Script,
+    is_discarded_vm_stored: bool,
+    is_kept_vm_saved: bool,
+) {
+    let cluster = &script.cluster;
+    script.create_idle_session(9).await;
+    script.resume_on_host(2).await.unwrap();
+    script.write_value(1).await;
+    // The report of the final snapshot follows the archiving of that snapshot.
+    let is_final = |report: &VmReport| matches!(&report.event, VmEvent::SnapshotStored(stored) if stored.purpose != SnapshotPurpose::Checkpoint);
+    let network = cluster.world().network();
+    network.set_filter(move |message| {
+        decode_reports(message)?.iter().any(is_final).then_some(MessageAction::Drop)
+    });
+    script.client.evict_session(&script.id, script.get_session().await.epoch).await.unwrap();
+    script.set_archive_stalled(true).await;
+    network.set_filter(|_| None);
+    script.wait_for_session_state(SessionState::Idle).await;
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    assert_eq!(cluster.get_vms(2).get_vms().len(), 1, "the retirement is in the tail");
+    if is_discarded_vm_stored {
+        store_unarchived_checkpoint(script).await;
+    }
+    lose_replicas(script).await;
+    cluster.kill_node(HOST);
+    // This keeps the first VM from being saved and destroyed.
+    cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), true);
+    script.restore_backup(create_backup(script)).await;
+    assert_eq!(script.read_with_consent().await, AfterConsent(1));
+    script.write_value(3).await;
+    if is_kept_vm_saved {
+        cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
+        script.save_checkpoint().await;
+        cluster.cut_power(Node::Host(2));
+    }
+    lose_replicas(script).await;
+    cluster.store().set_blocked(cluster.get_machine(Node::Host(2)), false);
+    restart_node(script, Node::Host(2));
+    cluster.start_node(HOST);
 }
 
 #[test]

@@ -64,6 +64,8 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         absent_in: None,
         vm_reboot_count: 0,
         required_index: Default::default(),
+        rollback_hint: None,
+        rollback_count: 0,
         is_save_unarchived: false,
         suspended_eviction: None,
         pending_checkpoint: None,

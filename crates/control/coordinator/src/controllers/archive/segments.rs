@@ -120,6 +120,10 @@ impl Archiver<'_> {
         if end.is_some_and(|end| end.position.timeline < timeline) {
             end = Some(self.archive.open_timeline(end.as_ref(), timeline).await?);
         }
+        let min_sequence = self.cluster.read(ClusterState::get_min_archive_sequence);
+        if end.map_or(0, |end| end.position.sequence) < min_sequence {
+            end = Some(self.archive.restart_at(min_sequence, timeline).await?);
+        }
         match self.create_base_segment(timeline, end.as_ref()).await? {
             Some(appended) => self.confirm_segment(timeline, appended).await,
             None => Ok(()),

@@ -1,12 +1,12 @@
 //! The recovery of a cluster whose bucket has no usable archive, from a backup and the store's listings.
-//!
-//! It reads what releases up to e5be025f wrote, and gains no features.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use sandplane_lifecycle::{
     ClusterState, HostId, Instant, LeaseState, RecoveryCommand, RecoveryPhase, RecoveryStep,
     Refusal, ResumeOptions, SearchResult, Session, SessionId, StoreId, TemplateName,
@@ -28,6 +28,7 @@ use crate::node::Node;
 
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
+const HINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RecoveryError {
@@ -166,11 +167,17 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     let floors = &engine.list_counter_floors().await?;
     let hints = engine.read_record_hints().await?.into_iter();
     let hints: BTreeMap<_, _> = hints.map(|hint| (hint.session.clone(), hint)).collect();
+    let hints = Mutex::new(hints);
     let search_session = async |mut listed: ListedSession| {
-        let (record, hint) = (state.get_session(&listed.id), hints.get(&listed.id));
+        for hint in engine.read_rollback_hints(&mut listed).await? {
+            let mut hints = hints.lock();
+            let entry = hints.entry(listed.id.clone());
+            entry.and_modify(|merged| merged.merge_or_replace_hint(&hint)).or_insert(hint);
+        }
+        let (record, hint) = (state.get_session(&listed.id), hints.lock().get(&listed.id).cloned());
         listed.retain_manifests(|id| {
             let is_discarded = record.as_ref().is_some_and(|it| it.is_capture_discarded(id))
-                || hint.is_some_and(|it| it.is_capture_discarded(id));
+                || hint.as_ref().is_some_and(|it| it.is_capture_discarded(id));
             !is_discarded || record.as_ref().is_some_and(|it| it.saved_id() == Some(id))
         });
         let result = engine.find_newest_snapshot(&listed, floors).await?;
@@ -195,7 +202,7 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     let results = searches.buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
     check_marker(engine).await?;
     record_results(node, results).await?;
-    for batch in Vec::from_iter(hints.into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
+    for batch in Vec::from_iter(hints.into_inner().into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
         node.propose(RecoveryCommand::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
     }
     Ok(())
@@ -296,4 +303,15 @@ async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), 
         node.propose(RecoveryCommand::RecordLateSearch { session, unix_millis, result }).await??;
     }
     Ok(())
+}
+
+/// Stores that a rollback has continued on the VM that now serves `id`. Until that VM's next manifest says
+/// so, an import without this hint would replace it with a discarded VM that has a higher id.
+pub(crate) async fn store_rollback_hint(node: &Node, id: &SessionId) {
+    if let Some(hint) = node.read(|state| state.get_session(id)?.get_rollback_hint()) {
+        let write = async { wait_for_engine(node).await.write_record_hint(&hint).await };
+        if !matches!(node.runtime.timeout(HINT_TIMEOUT, write).await, Ok(Ok(()))) {
+            tracing::warn!(session = %id, "cannot store the hint of a rollback");
+        }
+    }
 }

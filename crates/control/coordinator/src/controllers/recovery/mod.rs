@@ -28,7 +28,7 @@ use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::is_bug_planted;
 
 use self::host_stores::HostChallenges;
-pub(crate) use self::importer::{RecoveryError, prepare_recovered_session};
+pub(crate) use self::importer::{RecoveryError, prepare_recovered_session, store_rollback_hint};
 use self::replay::{ReplayError, Replayer};
 pub(crate) use crate::STORE_TIMEOUT;
 use crate::node::Node;

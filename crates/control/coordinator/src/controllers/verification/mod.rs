@@ -189,7 +189,11 @@ impl<'a> Verifier<'a> {
         let result = if saved.snapshot.manifest.is_truncated() {
             match engine.reread_manifest(&saved.snapshot).await {
                 // The verification stays pending, and continues with the completed record.
-                Ok(manifest) => {
+                Ok((manifest, rollback_hint)) => {
+                    if let Some(hint) = rollback_hint {
+                        let command = Command::Recovery(RecoveryCommand::ApplyHint(hint));
+                        self.cluster.propose(command).await?.ok();
+                    }
                     let command = Command::Recovery(RecoveryCommand::RecordManifest(
                         id.clone(),
                         Box::new(manifest),

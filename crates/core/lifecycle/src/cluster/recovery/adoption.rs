@@ -50,6 +50,10 @@ impl Transaction<'_> {
             }
             return;
         }
+        if !is_other_session && self.state.may_have_discarded_vm(session, reporter.vm) {
+            // It stays frozen, and its host reports it again.
+            return;
+        }
         if *contents == VmContents::Unresponsive && !is_other_session {
             return session.await_vm(reporter);
         }

@@ -55,6 +55,9 @@ pub enum RecoveryCommand {
     /// States that the comparison which was deferred at this index has found no loss.
     #[tag(8)]
     FinishComparison(LogIndex),
+    /// Applies the hint in a manifest that the importer could not read.
+    #[tag(9)]
+    ApplyHint(Box<super::record_hint::RecordHint>),
 }
 
 impl RecoveryCommand {
@@ -69,6 +72,10 @@ impl RecoveryCommand {
             Self::FinishComparison(index) => {
                 let comparison = &mut transaction.state.recovery.deferred_comparison;
                 comparison.take_if(|comparison| comparison.index == index);
+                Ok(())
+            }
+            Self::ApplyHint(hint) => {
+                transaction.add_record_hint(*hint);
                 Ok(())
             }
             Self::RecordManifest(id, manifest) => transaction.record_manifest(&id, &manifest),

@@ -72,4 +72,7 @@ pub(crate) struct ClusterFields {
     pub(crate) whole_history_floor: u64,
     #[tag(7)]
     pub(crate) deferred_comparison: Option<super::lost_log::DeferredComparison>,
+    /// Whether the latest recovery had no archive to replay.
+    #[tag(8)]
+    pub(crate) is_imported: bool,
 }

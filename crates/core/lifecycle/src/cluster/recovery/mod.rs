@@ -32,8 +32,8 @@ use super::{
     Template,
 };
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, NetworkPolicy, SessionId, SessionNetwork,
-    SnapshotOrigin, SnapshotRef, VmSize,
+    Attempt, Epoch, Generation, Incarnation, NetworkPolicy, SessionId, SessionNetwork, SnapshotId,
+    SnapshotOrigin, SnapshotRef, VmId, VmSize,
 };
 
 /// More than the lost cluster can have added to any counter after the backup.
@@ -145,7 +145,25 @@ pub struct FoundSnapshot {
     pub template: Option<SnapshotRef>,
 }
 
+impl SnapshotId {
+    /// Returns whether a recovery has raised the counters between the start of `vm` and this capture.
+    pub fn follows_recovery_of(self, vm: VmId) -> bool {
+        self.incarnation.0.saturating_sub(vm.0) >= COUNTER_GAP / 2
+    }
+
+    /// Returns whether this capture may follow a rollback that has discarded `vm`, despite its higher id.
+    pub fn may_supersede(self, vm: VmId) -> bool {
+        self.vm < vm && self.follows_recovery_of(vm)
+    }
+}
+
 impl ClusterState {
+    /// Returns the lowest sequence number with which the archived log may continue. After an import, a
+    /// former replica can still store the successor of a lost segment, which must not look like the end.
+    pub fn get_min_archive_sequence(&self) -> u64 {
+        if self.recovery.is_imported { self.counter_floor } else { 0 }
+    }
+
     /// Returns whether a recovery needs the agents as witnesses, so that none may be answered or fenced.
     pub fn is_refusing_hosts(&self) -> bool {
         self.recovery_phase.is_some_and(|phase| !phase.admits_hosts())

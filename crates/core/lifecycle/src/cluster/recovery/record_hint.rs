@@ -1,5 +1,5 @@
 //! The facts about a session that no manifest holds until its next capture: its idle timeout, and
-//! what its latest rollback has discarded. Releases without an archived log stored them for the importer.
+//! what its latest rollback has discarded. Only the importer reads them.
 
 use std::time::Duration;
 
@@ -88,6 +88,13 @@ impl Session {
             idle_timeout: self.idle_timeout,
             last_rollback: extension.recovery.last_rollback,
         }
+    }
+
+    /// Returns its hint if its latest rollback continued on its activated VM. A VM that this discarded can
+    /// have a higher id, so the importer cannot tell that from the ids.
+    pub fn get_rollback_hint(&self) -> Option<Box<RecordHint>> {
+        let kept_vm = self.extension().recovery.last_rollback?.kept_vm?;
+        (self.activated.as_ref()?.placement.vm == kept_vm).then(|| self.to_record_hint().into())
     }
 
     /// Returns whether its latest rollback has discarded `capture`.

@@ -224,6 +224,7 @@ impl Transaction<'_> {
             }
             (Some(Loading), ReplayStep::StartImport) => {
                 *replay = ReplayProgress::default();
+                self.state.recovery.is_imported = true;
                 self.state.mark_restored();
             }
             (Some(Loading | Fencing), ReplayStep::AppendImage { upload_id, chunk_index, data }) => {
@@ -353,7 +354,7 @@ impl Transaction<'_> {
         if !replay.has_gap && self.state.recovery.whole_history_floor == self.state.counter_floor {
             self.state.recovery.whole_history_floor = floor;
         }
-        self.state.counter_floor = floor;
+        (self.state.counter_floor, self.state.recovery.is_imported) = (floor, false);
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             // If it has never run, the next agent reports it as unassigned.
             session.starting = None;

@@ -13,7 +13,7 @@ use crate::cluster::session::transitions::validate_size;
 use crate::cluster::transaction::Transaction;
 use crate::{
     ClusterState, Epoch, FoundSnapshot, Integrity, LogIndex, Refusal, SavedSnapshot, Session,
-    SessionId, SessionLineage, SnapshotId, SnapshotRef, VmSize,
+    SessionId, SessionLineage, SnapshotId, SnapshotRef, VmId, VmSize,
 };
 
 /// What the object store has of one session id.
@@ -79,11 +79,20 @@ impl Session {
 }
 
 impl ClusterState {
+    /// Returns whether the saved manifest of `session` is unread, and may show that a rollback discarded `vm`.
+    pub(crate) fn may_have_discarded_vm(&self, session: &Session, vm: VmId) -> bool {
+        self.has_version5_rules()
+            && session.saved().is_some_and(|saved| {
+                saved.snapshot.manifest.is_truncated() && saved.id.may_supersede(vm)
+            })
+    }
+
     /// Returns whether a late search may record or note the capture `id` of the unverified `session`. A
     /// capture after the restore is an adopted VM's, whose host may be lost before it reports that capture.
     pub fn is_capture_recoverable(&self, session: &Session, id: SnapshotId) -> bool {
         let is_unreported_upload = Some(id.vm) <= session.extension().recovery.adopted_vm;
         session.is_newer_capture(id)
+            && !self.may_have_discarded_vm(session, id.vm)
             && (self.is_incarnation_before_restore(id.incarnation) || is_unreported_upload)
     }
 }
