@@ -57,6 +57,10 @@ pub const DEFAULT_MAX_REQUESTS: usize = 8192;
 /// Limit on a request to the store for which a client waits.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The default of [`CoordinatorConfig::pressure_idle_time`]. It exceeds the gaps between the requests of
+/// a working agent.
+pub const DEFAULT_PRESSURE_IDLE_TIME: Duration = Duration::from_secs(15);
+
 /// Settings of a coordinator.
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -72,6 +76,8 @@ pub struct CoordinatorConfig {
     /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and
     /// so does a failed create.
     pub deleted_retention: Duration,
+    /// While requests find no host, a VM can be evicted after this long without activity. Zero disables that.
+    pub pressure_idle_time: Duration,
     /// The archived log gets a new base after this many segments.
     pub segments_per_base: u64,
     /// Gives up what the object store lacks of this timeline and the earlier ones, so that sessions can
@@ -136,6 +142,7 @@ impl Coordinator {
             runtime.spawn(api::wait::watch_quorum(node.clone())),
             runtime.spawn(resume_times::record_resume_times(node.clone())),
             runtime.spawn(hosts::push::push_assignments(node.clone())),
+            runtime.spawn(run_capacity_queue(node.clone())),
             runtime.spawn(run_placement(node.clone())),
             runtime.spawn(run_store_tasks(node.clone(), store)),
         ];
@@ -184,6 +191,10 @@ impl Coordinator {
         self.node.replica.shut_down().await;
         self.node.host_streams.close_all();
     }
+}
+
+async fn run_capacity_queue(node: Arc<Node>) {
+    controllers::pressure::relieve_pressure(&node, &node.capacity_queue).await;
 }
 
 async fn run_placement(node: Arc<Node>) {

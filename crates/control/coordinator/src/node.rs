@@ -16,6 +16,7 @@ use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::leases::{LeaseController, Leases};
+use crate::controllers::pressure::CapacityQueue;
 use crate::controllers::recovery::{RecoveryState, mark_backup_for_recovery};
 use crate::controllers::verification::confirmation::PeerReader;
 use crate::handle::ClusterHandle;
@@ -37,6 +38,7 @@ pub(crate) struct Node {
     pub(crate) resume_times: ResumeTimes,
     pub(crate) collection: CollectionStatus,
     pub(crate) leases: Leases,
+    pub(crate) capacity_queue: CapacityQueue,
     pub(crate) recovery: RecoveryState,
     pub(crate) peer_reader: PeerReader,
 }
@@ -57,6 +59,7 @@ impl Node {
             resume_times: ResumeTimes::new(runtime.now()),
             collection: CollectionStatus::default(),
             leases: Leases::new(),
+            capacity_queue: CapacityQueue::default(),
             recovery: RecoveryState::default(),
             peer_reader: PeerReader::default(),
             cluster: ClusterHandle::start(config, runtime, disk).await?,

@@ -106,6 +106,9 @@ pub struct Assignment {
     /// Replaces the cluster's idle timeout.
     #[tag(18)]
     pub idle_timeout: Option<Duration>,
+    /// Replaces the idle timeout for an eviction under capacity pressure.
+    #[tag(45)]
+    pub early_idle_time: Option<Duration>,
     /// See [`SessionLineage::idle_timeout_version`].
     #[tag(19)]
     pub idle_timeout_version: Generation,

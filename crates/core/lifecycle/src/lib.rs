@@ -30,7 +30,9 @@ mod vm;
 
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent};
-pub use cluster::placement::{AttemptOutcome, Candidate, MAX_PLACEMENT_COUNT, RestoreAttempt};
+pub use cluster::placement::{
+    AttemptOutcome, Candidate, FreeCapacity, MAX_PLACEMENT_COUNT, RestoreAttempt, VmDemand,
+};
 pub use cluster::session::expiry::{ExpiryObservation, ExpiryPolicy};
 pub use cluster::session::network::SessionNetwork;
 pub use cluster::{

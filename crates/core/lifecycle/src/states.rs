@@ -177,5 +177,7 @@ define_states! {
         Other = "other",
         /// A host could not read the VM's unsaved pages.
         VmUnsavable = "vm_unsavable",
+        /// Other requests found no host, and the VM was among the least recently used.
+        CapacityPressure = "capacity_pressure",
     }
 }

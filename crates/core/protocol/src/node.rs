@@ -279,6 +279,36 @@ impl Rpc for ProbeHost {
     type Reply = HostFaults;
 }
 
+/// Coordinator to host: asks for the VMs that it could evict early.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct ListIdleVms {
+    /// The agent that may answer.
+    #[tag(1, required)]
+    pub recipient: HostIdentity,
+    /// VMs that were used within this time are left out.
+    #[tag(2)]
+    pub min_idle_time: Duration,
+}
+
+/// A serving VM without an open request.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct IdleVm {
+    /// The VM's session.
+    #[tag(1, required)]
+    pub session: SessionId,
+    /// The epoch that it serves.
+    #[tag(2)]
+    pub epoch: sandplane_lifecycle::Epoch,
+    /// The time since its last activity.
+    #[tag(3)]
+    pub idle_time: Duration,
+}
+
+impl Rpc for ListIdleVms {
+    const PATH: &'static str = "/node/v5/idle-vms";
+    type Reply = Vec<IdleVm>;
+}
+
 /// Coordinator to host: asks for the uploads between their capture and their record.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct ListUploads {

@@ -23,6 +23,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(6, [7; 32]) };
     let assignment = Assignment {
         is_verification_required: false,
+        early_idle_time: None,
         session: session.clone(),
         vm,
         epoch,

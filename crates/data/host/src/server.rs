@@ -6,11 +6,11 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
-use sandplane_lifecycle::{HostFaults, VmKey};
+use sandplane_lifecycle::{HostFaults, Intent, VmKey};
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, ConfirmNetworkPolicy, FindStoreChallenge, FindStoreMarker,
-    GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, ListUploads, ListVms,
-    ProbeHost, UploadProgress, VerifyHost,
+    GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, IdleVm, ListIdleVms,
+    ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -47,6 +47,7 @@ pub(crate) fn create_router(
         .route(GetHostEvidence::PATH, post(get_host_evidence).with_state(sources))
         .route(ConfirmNetworkPolicy::PATH, post(confirm_network_policy))
         .route(ListVms::PATH, post(list_vms))
+        .route(ListIdleVms::PATH, post(list_idle_vms))
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
         .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
@@ -153,6 +154,25 @@ async fn list_vms(
 ) -> Result<Message<Vec<VmKey>>, ApiError> {
     let vms = get_recipient(&registered, &request.recipient)?.driver.list_vms().await;
     vms.map(Message).map_err(|error| ErrorCode::Unavailable.with_message(error))
+}
+
+async fn list_idle_vms(
+    State(registered): State<Registered>,
+    Message(request): Message<ListIdleVms>,
+) -> Result<Message<Vec<IdleVm>>, ApiError> {
+    let host = get_recipient(&registered, &request.recipient)?;
+    let (state, now) = (host.state.lock(), host.runtime.now());
+    let vms = state.vms.values().filter_map(|slot| {
+        let machine = slot.machine.lock();
+        let (assignment, idle_time) = (machine.assignment()?, machine.get_idle_time(now)?);
+        (matches!(assignment.intent, Intent::Serve { .. }) && idle_time >= request.min_idle_time)
+            .then(|| IdleVm {
+                session: slot.key.session.clone(),
+                epoch: assignment.epoch,
+                idle_time,
+            })
+    });
+    Ok(Message(vms.collect()))
 }
 
 async fn list_uploads(

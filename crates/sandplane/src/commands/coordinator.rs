@@ -19,7 +19,9 @@ use sandplane_coordinator::{
 use sandplane_lifecycle::ClusterId;
 use sandplane_runtime_tokio::{DirectoryDisk, S3Store, get_connection_limit};
 
-use crate::arguments::{S3Arguments, TimeoutArguments, format_duration, parse_positive_duration};
+use crate::arguments::{
+    S3Arguments, TimeoutArguments, format_duration, parse_duration, parse_positive_duration,
+};
 use crate::credentials::CoordinatorTokenArguments;
 use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
@@ -52,6 +54,11 @@ pub(crate) struct CoordinatorArguments {
     #[arg(long, env = "SANDPLANE_DELETED_RETENTION", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_DELETED_RETENTION))]
     deleted_retention: Duration,
+    /// While requests find no host, evict the least recently used VMs after this long without activity;
+    /// 0s for never
+    #[arg(long, env = "SANDPLANE_PRESSURE_IDLE_TIME", value_name = "DURATION", value_parser = parse_duration,
+        default_value = format_duration(sandplane_coordinator::DEFAULT_PRESSURE_IDLE_TIME))]
+    pressure_idle_time: Duration,
     /// Make every cold resume wait for the archived log; use it if all replicas' disks can be reverted together
     #[arg(long, env = "SANDPLANE_ARCHIVE_ACTIVATIONS")]
     archive_activations: bool,
@@ -135,6 +142,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         api_tokens: api_tokens.clone(),
         timeouts: arguments.timeouts.get_timeouts()?,
         segments_per_base: sandplane_coordinator::DEFAULT_SEGMENTS_PER_BASE,
+        pressure_idle_time: arguments.pressure_idle_time,
         sweep_interval: arguments.sweep_interval,
         deleted_retention: arguments.deleted_retention,
         awaits_activations: arguments.archive_activations,

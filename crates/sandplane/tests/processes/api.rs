@@ -86,6 +86,23 @@ async fn coordinator_route_resumes_the_session_and_carries_64_mib() {
 }
 
 #[tokio::test]
+async fn full_cluster_evicts_its_least_recently_used_vm_for_a_create_or_resume() {
+    let cluster = TestCluster::start_with(|options| {
+        options.host_settings.insert("max_vms".into(), 1.into());
+        options.coordinator_settings.insert("pressure_idle_time".into(), "200ms".into());
+    })
+    .await;
+    let mut first = Sandbox::create(&cluster.client, "first").await;
+    let mut second = Sandbox::create(&cluster.client, "second").await;
+    let mut third = Sandbox::create(&cluster.client, "third").await;
+    assert!(cluster.run_cli("session history first").expect_text().contains("capacity_pressure"));
+    for sandbox in [&mut first, &mut second, &mut third] {
+        sandbox.resume(None).await;
+        sandbox.verify().await;
+    }
+}
+
+#[tokio::test]
 async fn placement_respects_capacity() {
     let cluster = TestCluster::start_with(|options| {
         options

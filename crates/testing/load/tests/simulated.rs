@@ -61,6 +61,7 @@ impl Fixture {
                 abandoned_timeline: None,
                 store_address: "store".to_owned(),
                 max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
+                pressure_idle_time: sandplane_coordinator::DEFAULT_PRESSURE_IDLE_TIME,
                 supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
             };
             let (runtime, machine) = (process.runtime(), process.machine());

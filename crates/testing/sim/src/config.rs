@@ -39,6 +39,8 @@ pub struct ClusterConfig {
     pub awaits_activations: bool,
     /// Limit on the open API requests of each replica.
     pub max_requests: usize,
+    /// See [`sandplane_coordinator::CoordinatorConfig::pressure_idle_time`].
+    pub pressure_idle_time: Duration,
     /// Limits of each host.
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
@@ -92,6 +94,7 @@ impl Default for ClusterConfig {
             sweep_interval: sandplane_coordinator::DEFAULT_SWEEP_INTERVAL,
             is_condition_ignored: false,
             deleted_retention: sandplane_coordinator::DEFAULT_DELETED_RETENTION,
+            pressure_idle_time: sandplane_coordinator::DEFAULT_PRESSURE_IDLE_TIME,
             awaits_activations: false,
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             capacity: Capacity {

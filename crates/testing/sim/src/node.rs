@@ -271,6 +271,7 @@ impl Cluster {
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
             segments_per_base: settings.segments_per_base,
+            pressure_idle_time: settings.pressure_idle_time,
             sweep_interval: settings.sweep_interval,
             deleted_retention: settings.deleted_retention,
             awaits_activations: settings.awaits_activations,

@@ -3,6 +3,7 @@
 pub(crate) mod access;
 pub(crate) mod admission;
 mod binding_probe;
+mod capacity;
 mod checkpoint;
 mod cluster;
 pub(crate) mod conversions;

@@ -23,6 +23,7 @@ use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
 use super::admission::reserve_wait;
 use super::binding_probe::probe_bindings;
+use super::capacity::propose_vm_start;
 use super::conversions::{describe_death, describe_session, to_api_error};
 use super::verification::{
     join_verification, verify_rollback_target, verify_saved_snapshot, wait_for_verification,
@@ -146,11 +147,10 @@ async fn make_active(
             (Err(error), _) => Err(error),
             (Ok(()), Some(refusal)) => Ok(Err(refusal)),
             (Ok(()), None) => {
-                node.propose(SessionCommand::Resume(
-                    id.clone(),
-                    request.options.clone(),
-                    Some(fence),
-                ))
+                propose_vm_start(
+                    node,
+                    SessionCommand::Resume(id.clone(), request.options.clone(), Some(fence)),
+                )
                 .await
             }
         };

@@ -18,6 +18,7 @@ use sandplane_snapshot::check_listable_name;
 use serde::de::DeserializeOwned;
 
 use super::admission::{begin_wait, reserve_wait};
+use super::capacity::propose_vm_start;
 use super::checkpoint::wait_for_checkpoint;
 use super::commit;
 use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
@@ -143,7 +144,8 @@ async fn propose_creation(node: &Node, request: NewSession) -> Result<Outcome, A
         if is_lookup_needed && has_tombstone(node, id).await? {
             return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
         }
-        match node.propose(SessionCommand::Create(request.clone(), removal_index)).await? {
+        match propose_vm_start(node, SessionCommand::Create(request.clone(), removal_index)).await?
+        {
             Err(Refusal::StaleObservation) => {}
             outcome => return Ok(outcome),
         }

@@ -8,6 +8,7 @@ pub(crate) mod collection;
 pub(crate) mod expiry;
 pub(crate) mod leases;
 pub(crate) mod placement;
+pub(crate) mod pressure;
 pub(crate) mod recovery;
 pub(crate) mod rules;
 pub(crate) mod verification;

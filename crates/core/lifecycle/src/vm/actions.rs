@@ -167,7 +167,9 @@ impl VmMachine {
         if self.is_eviction_accepted() || self.eviction == Some(Eviction::Refused(attempt)) {
             return;
         }
-        let is_idle = self.is_idle(host) || is_bug_planted("r5_eviction_ignores_activity");
+        let is_idle = self.is_idle(host)
+            || self.may_evict_early(host)
+            || is_bug_planted("r5_eviction_ignores_activity");
         self.paused_at = is_forced.then_some(host.now);
         self.eviction = Some(if is_forced || is_idle {
             Eviction::Accepted { grace_deadline: host.now + host.eviction_grace_period }

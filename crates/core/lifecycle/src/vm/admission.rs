@@ -1,5 +1,7 @@
 //! Admitting guest requests and their responses.
 
+use std::time::Duration;
+
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{HostView, VmMachine};
@@ -65,6 +67,16 @@ impl VmMachine {
         self.open_request_count -= 1;
         self.last_activity = now;
         self.is_eviction_accepted()
+    }
+
+    /// Returns the time since the last activity, or `None` while a request is open.
+    pub fn get_idle_time(&self, now: Instant) -> Option<Duration> {
+        (self.open_request_count == 0).then(|| now.max(self.last_activity) - self.last_activity)
+    }
+
+    pub(super) fn may_evict_early(&self, host: &HostView) -> bool {
+        let min_idle_time = self.assignment().and_then(|assignment| assignment.early_idle_time);
+        min_idle_time.is_some() && self.get_idle_time(host.now) >= min_idle_time
     }
 
     pub(super) fn abort_requests(&mut self) {

@@ -295,6 +295,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Integrity(IntegrityCommand::RequestVerification(session))
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })
+        | Command::Placement(PlacementCommand::EvictEarly { session, .. })
         | Command::Session(SessionCommand::Delete(session, _))
         | Command::Session(SessionCommand::ApproveCollection { session, .. }) => Some(session),
         _ => None,
@@ -404,6 +405,7 @@ impl Change<'_> {
         else {
             return Ok(());
         };
+        vm.min_idle_timeout = after.early_idle_time.unwrap_or(Duration::MAX).min(idle_timeout);
         let is_timeout_update = self.previous.map(Session::idle_timeout_generation)
             != Some(self.record.idle_timeout_generation());
         if after.resume_index > before.resume_index && (is_active || !is_timeout_update) {

@@ -32,6 +32,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "deleted_session_purged",
     "drain_deferred",
     "drain_repeated",
+    "early_eviction_started",
     "eviction_cancelled",
     "family_contents_verified",
     "fault_confirmed_host_loss",

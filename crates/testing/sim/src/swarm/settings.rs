@@ -25,6 +25,8 @@ const RECOVERY_SEED_INTERVAL: u64 = 10;
 const UPGRADE_STREAM: u64 = 28_000;
 /// The stream of random numbers that decides whether sessions are forked.
 const FAMILY_STREAM: u64 = 35_000;
+/// The stream of random numbers for capacity pressure.
+const PRESSURE_STREAM: u64 = 37_000;
 /// Clock rate error in the runs that break the drift bound.
 const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
 
@@ -64,6 +66,9 @@ impl Plan {
         let has_family = draw_family(seed);
         cluster.capacity.max_vms =
             (max_vms + usize::from(has_family) * family::MAX_VM_COUNT) as u32;
+        if !has_family {
+            add_capacity_pressure(seed, &mut cluster, load.session_count / host_count);
+        }
         cluster.guest_send_interval = seed.is_multiple_of(3).then_some(Duration::from_millis(200));
         let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
         Self {
@@ -160,6 +165,17 @@ fn generate_outdated_nodes(seed: u64, config: &ClusterConfig) -> Option<Vec<Node
     let outdated_replica = Node::Replica(rng.random_range(1..=config.replica_count));
     rng.random_bool(0.25)
         .then(|| nodes.filter(|&node| node == outdated_replica || rng.random_bool(0.2)).collect())
+}
+
+/// In some seeds, gives the hosts fewer slots than their `session_share`, so that resumes need early evictions.
+fn add_capacity_pressure(seed: u64, config: &mut ClusterConfig, session_share: usize) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(PRESSURE_STREAM);
+    // A rollback needs a slot beside that of the VM which it replaces.
+    if session_share > 2 && rng.random_bool(0.5) {
+        config.capacity.max_vms = rng.random_range(2..session_share) as u32;
+        config.pressure_idle_time = rng.draw_millis(100..=2000);
+    }
 }
 
 fn draw_family(seed: u64) -> bool {

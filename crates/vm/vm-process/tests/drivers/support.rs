@@ -42,6 +42,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
     let now = read_boot_clock();
     let assignment = Assignment {
         is_verification_required: false,
+        early_idle_time: None,
         session: key.session.clone(),
         vm: key.vm,
         epoch: Default::default(),

@@ -37,7 +37,9 @@ impl Command {
                 | HostCommand::RecordSilence { .. },
             )
             | Self::Placement(
-                PlacementCommand::SetHostHealth { .. } | PlacementCommand::MoveRestore { .. },
+                PlacementCommand::SetHostHealth { .. }
+                | PlacementCommand::EvictEarly { .. }
+                | PlacementCommand::MoveRestore { .. },
             )
             | Self::Integrity(
                 IntegrityCommand::RequestVerification(_)

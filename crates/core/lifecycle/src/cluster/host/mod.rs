@@ -355,7 +355,7 @@ impl Host {
     /// A [lost](Self::is_vm_lost) VM keeps its assignment, in case it is found. It takes no capacity,
     /// or a host that returns with an empty disk could stay full for ever. A VM that has received its
     /// assignment since the inventory counts twice, until the next inventory.
-    fn compute_usage(&self) -> (u64, VmSize) {
+    pub(crate) fn compute_usage(&self) -> (u64, VmSize) {
         let (mut vm_count, mut used) = (self.assignments.len() as u64, self.used);
         for (incarnation, _) in self.leases().filter(|(_, lease)| lease.state == LeaseState::Lost) {
             let assignments = self.assignments.values().map(|(_, assignment)| assignment);

@@ -1,10 +1,14 @@
 //! The commands on the health of hosts and the placement of restores.
 
+use std::time::Duration;
+
 use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, EventCause, HostFaults, HostId, Incarnation, Refusal, SessionId, VmId};
+use crate::{
+    ClusterState, Epoch, EventCause, HostFaults, HostId, Incarnation, Refusal, SessionId, VmId,
+};
 
 /// A command on the health of hosts and the placement of restores.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -35,6 +39,19 @@ pub enum PlacementCommand {
         #[tag(3)]
         targets: Vec<HostId>,
     },
+    /// Evicts an active session before its idle timeout, because other requests find no host.
+    #[tag(10)]
+    EvictEarly {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// Its expected epoch.
+        #[tag(2)]
+        epoch: Epoch,
+        /// The host refuses the eviction if the VM was used within this time.
+        #[tag(3)]
+        min_idle_time: Duration,
+    },
 }
 
 impl PlacementCommand {
@@ -42,6 +59,9 @@ impl PlacementCommand {
         match self {
             Self::SetHostHealth { host, incarnation, faults } => {
                 transaction.set_host_health(&host, incarnation, faults)
+            }
+            Self::EvictEarly { session, epoch, min_idle_time } => {
+                transaction.evict_early(&session, epoch, min_idle_time)
             }
             Self::MoveRestore { session, vm, targets } => {
                 transaction.move_restore(&session, vm, &targets)
@@ -53,6 +73,7 @@ impl PlacementCommand {
 impl SubjectCommand for PlacementCommand {
     fn get_cause(&self, _: &ClusterState) -> EventCause {
         match self {
+            Self::EvictEarly { .. } => EventCause::CapacityPressure,
             Self::MoveRestore { .. } => EventCause::RestoreMoved,
             Self::SetHostHealth { .. } => EventCause::Other,
         }

@@ -8,6 +8,7 @@ pub(crate) mod command;
 mod fields;
 mod health;
 mod index;
+mod pressure;
 
 use sandplane_testpoint::is_bug_planted;
 
@@ -15,6 +16,7 @@ pub use self::attempts::{AttemptOutcome, MAX_PLACEMENT_COUNT, RestoreAttempt};
 pub use self::candidates::Candidate;
 pub(crate) use self::fields::{HostFields, SessionFields};
 pub(crate) use self::index::{AvailableHosts, HostLoad, HostRing, TemplateHosts};
+pub use self::pressure::{FreeCapacity, VmDemand};
 use super::session::{Placement, StartingVm};
 use super::transaction::Transaction;
 use super::{Host, Refusal, Session, StartFailure};

@@ -185,6 +185,9 @@ pub(crate) struct ActivatedVm {
     pub(crate) pending_checkpoint: Option<LogIndex>,
     #[tag(8)]
     pub(crate) rollback_epoch: Option<Epoch>,
+    /// The latest eviction under capacity pressure, and the time without activity that it requires.
+    #[tag(20)]
+    pub(crate) early_eviction: Option<(Attempt, Duration)>,
 }
 
 /// A VM whose destruction is approved and not yet reported.
@@ -458,6 +461,7 @@ impl Session {
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 network: self.network().clone(),
                 idle_timeout: self.idle_timeout,
+                early_idle_time: activated.and_then(|_| self.get_early_idle_time()),
                 max_unsaved_age: self.max_unsaved_age(),
                 idle_timeout_version: self.extension().idle_timeout_version,
                 resume_index: activated.map(|vm| vm.resume_index).unwrap_or_default(),
@@ -516,6 +520,7 @@ impl Session {
             confirmed_epoch: Epoch::default(),
             resume_index: index,
             pending_checkpoint: None,
+            early_eviction: None,
             rollback_epoch,
         }));
     }
