@@ -14,6 +14,7 @@ mod logging;
 mod network_arguments;
 mod node;
 mod output;
+mod proof_file;
 mod settings;
 mod signals;
 mod store_access;

@@ -43,7 +43,7 @@ type Results<M> = Vec<(ProposalId, (<M as StateMachine>::Output, <M as StateMach
 pub(crate) type RaftSnapshot<M> = SnapshotOf<Types, Snapshot<M>>;
 
 pub(crate) fn to_raft_snapshot<M: StateMachine>(snapshot: Snapshot<M>) -> RaftSnapshot<M> {
-    // The members never change, so they date from before the first entry.
+    // The members never change while the library runs, so they date from before the first entry.
     let membership = Membership::new_with_defaults(vec![snapshot.members.clone()], []);
     let meta = SnapshotMetaOf::<Types> {
         last_log_id: Some(snapshot.position.into()),
@@ -62,6 +62,12 @@ impl<M: StateMachine> Node<M> {
             group_id: self.log.get_metadata().group_id,
             state: machine,
         })
+    }
+
+    /// Rewrites the stored snapshot with the configured members. No entry may have been applied yet.
+    pub(crate) async fn store_members(&self) -> io::Result<()> {
+        let Some(snapshot) = self.clone_state() else { return Ok(()) };
+        self.snapshots.replace(snapshot).await
     }
 
     /// Returns whether the log since the stored snapshot is long enough to justify another.

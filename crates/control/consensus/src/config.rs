@@ -7,15 +7,15 @@ use bytes::Bytes;
 use openraft::SnapshotPolicy;
 use sandplane_protocol::{Token, TokenSet};
 
-use crate::StartError;
+use crate::{RestartProof, StartError};
 
 /// The identity of a replica and the addresses of its cluster.
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     /// This replica's key in `peers`.
     pub id: u64,
-    /// The base URL of every member, this one included, without a trailing slash. The set of ids
-    /// is fixed when the cluster initializes; the URLs can change between starts.
+    /// The base URL of every member, this one included, without a trailing slash. The URLs can
+    /// change between starts. Ids can be added, which takes effect once every member has the new set.
     pub peers: BTreeMap<u64, String>,
     /// Authenticates messages between replicas.
     pub node_tokens: TokenSet,
@@ -27,6 +27,8 @@ pub struct ReplicaConfig {
     /// An encoded [`crate::Backup`] from which a new cluster starts. Every member needs the same
     /// one. It has no effect once any member holds data.
     pub backup: Option<Bytes>,
+    /// What [`crate::Replica::shut_down`] has returned, if no start has followed it.
+    pub restart_proof: Option<RestartProof>,
     /// Timing and size parameters.
     pub tuning: Tuning,
 }
@@ -74,8 +76,16 @@ impl Default for Tuning {
 impl ReplicaConfig {
     /// Creates a configuration with default tuning, no override and no backup.
     pub fn new(id: u64, peers: BTreeMap<u64, String>, node_token: Token) -> Self {
-        let (lost_peers, backup, tuning) = Default::default();
-        Self { id, peers, node_tokens: node_token.into(), lost_peers, backup, tuning }
+        let (lost_peers, backup, restart_proof, tuning) = Default::default();
+        Self {
+            id,
+            peers,
+            node_tokens: node_token.into(),
+            lost_peers,
+            backup,
+            restart_proof,
+            tuning,
+        }
     }
 
     pub(crate) fn get_member_ids(&self) -> BTreeSet<u64> {

@@ -1,8 +1,9 @@
-//! An election without a timeout, once both followers find that the leader's process has ended.
+//! An election without a timeout, once a majority finds that the leader's process has ended.
 //!
 //! A silent leader may only be slow, so it gets the election timeout. One whose port refuses
 //! connections is gone. An election is always safe, so a wrong conclusion costs only a short stall.
 
+use futures::future::join_all;
 use openraft::raft::TransferLeaderRequest;
 use sandplane_protocol::rpc::RpcError;
 use sandplane_runtime::TransportError;
@@ -26,14 +27,19 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    /// Makes the follower with the longest log campaign. Both followers choose the same one.
+    /// Makes the follower with the longest log campaign. All followers choose the same one.
     async fn replace_if_exited(&self, leader: Leader) -> Option<()> {
         let (own_id, timeout) = (self.config.id, self.config.tuning.election_timeout);
-        let peer_id = *self.config.peers.keys().find(|&&id| id != own_id && id != leader.id)?;
         let own_position = self.confirm_leader_exit(leader.term).await?;
-        let request = ConfirmLeaderExit { term: leader.term };
-        let peer_position = self.call(peer_id, request, timeout).await.ok()??;
-        let (_, successor_id) = (own_position, own_id).max((peer_position, peer_id));
+        let peer_ids = self.config.peers.keys().filter(|&&id| id != own_id && id != leader.id);
+        let queries = Vec::from_iter(peer_ids.map(|&id| async move {
+            let request = ConfirmLeaderExit { term: leader.term };
+            Some((self.call(id, request, timeout).await.ok()??, id))
+        }));
+        let mut witnesses = Vec::from_iter(join_all(queries).await.into_iter().flatten());
+        witnesses.push((own_position, own_id));
+        let is_majority = witnesses.len() > self.config.peers.len() / 2;
+        let (_, successor_id) = witnesses.into_iter().max().filter(|_| is_majority)?;
         record_coverage("raft_exited_leader_replaced");
         let vote = Vote::new_committed(leader.term, leader.id);
         let request = TransferLeadership(TransferLeaderRequest::new(vote, successor_id, None));

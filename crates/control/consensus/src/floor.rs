@@ -1,14 +1,17 @@
 //! Bootstrap, and recovery from an empty or rolled-back disk (rule R13).
 //!
 //! Raft assumes that a disk never forgets, and a replica cannot tell whether its disk did. So after
-//! every start it asks all its peers for their term and last log position. The maxima are its
-//! *floor*:
+//! every start without a [restart proof](crate::RestartProof) it asks all its peers for their term and
+//! last log position. The maxima are its *floor*:
 //!
 //! - Any vote that it gave went to a candidate that had stored that term. So it votes only above
 //!   the term floor, and follows no leader below it.
 //! - Any entry that it acknowledged came from a leader that held it, and any entry that it
 //!   committed as leader is on a follower. So it votes only for a log that reaches the log floor,
 //!   its own included.
+//!
+//! A majority of the peers is not enough, also among five replicas: the omitted one can be the leader or
+//! candidate that still counts a forgotten reply. `tests/floor_model` checks these rules.
 //!
 //! The log floor can name an entry that its holder later loses before syncing it. Such an entry
 //! was never committed, and asking again lowers the floor.

@@ -59,6 +59,8 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) raft: RwLock<Option<Raft<M>>>,
     /// The log floor, until the durable log reaches it.
     pub(crate) log_floor: Mutex<Option<Position>>,
+    /// Whether the durable log has reached the floor, or a restart proof has replaced that.
+    pub(crate) has_reached_floor: AtomicBool,
     /// Whether the log has reached the floor and the state has been current since the start.
     pub(crate) is_recovered: AtomicBool,
     /// The number of floor queries since the start that have announced a joint recovery.

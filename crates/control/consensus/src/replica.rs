@@ -18,8 +18,8 @@ use crate::image::encode_blocks;
 use crate::node::{Node, StopReason};
 use crate::types::Position;
 use crate::{
-    Backup, CommandId, CommittedCommand, OnApply, ReplicaConfig, ReplicaError, StartError,
-    StateMachine,
+    Backup, CommandId, CommittedCommand, OnApply, ReplicaConfig, ReplicaError, RestartProof,
+    StartError, StateMachine,
 };
 
 /// A replica that has had no contact with a quorum for this many election timeouts is not ready.
@@ -253,8 +253,8 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Hands the leadership to a peer, stops the replica and waits until it has released its disk.
-    /// The router must be served until this returns.
-    pub async fn shut_down(&self) {
+    /// The router must be served until this returns. The result lets the next start skip its floor.
+    pub async fn shut_down(&self) -> Option<RestartProof> {
         let node = &self.node;
         let hand_over = run_in_scope(node.runtime.clone(), self.hand_over_leadership());
         let hand_over = node.run_until_stopped(hand_over);
@@ -263,6 +263,7 @@ impl<M: StateMachine> Replica<M> {
         }
         node.stop(StopReason::ShutDown);
         node.is_closed.wait_until(|is_closed| *is_closed).await;
+        node.create_restart_proof()
     }
 
     async fn hand_over_leadership(&self) -> Option<()> {

@@ -221,14 +221,14 @@ impl<M: StateMachine> Node<M> {
             };
             self.track_round_trip(vec![id], &peer.slow_call_signal, *normal_peer_round_trip, record)
         });
-        // The replica forms a majority of three with its fastest peer.
+        // The replica forms a majority with the faster half of its peers.
         let peer_ids = peers.keys().copied().collect();
         let clock_task =
             self.track_round_trip(peer_ids, slow_call_signal, *normal_round_trip, adapt_clock);
         futures::join!(clock_task, join_all(peer_tasks));
     }
 
-    /// After each `signal`, passes the round trip to the fastest of `peer_ids` to `record`, until it is
+    /// After each `signal`, passes the round trip to the faster half of `peer_ids` to `record`, until it is
     /// at most `normal_round_trip` and `record` returns `true`.
     async fn track_round_trip(
         &self,
@@ -255,8 +255,8 @@ impl<M: StateMachine> Node<M> {
         }
     }
 
-    /// Returns the round trip to the fastest of `peer_ids`. A peer answers floor queries from memory,
-    /// so its disk does not count.
+    /// Returns the round trip to the faster half of `peer_ids`. A peer answers floor queries from
+    /// memory, so its disk does not count.
     ///
     /// Without a reply it leaves its queries in `queries`, where the next call finds them: they may
     /// be waiting for a connection.
@@ -274,7 +274,8 @@ impl<M: StateMachine> Node<M> {
                 Some((base.now() - started_at).min(MAX_ROUND_TRIP))
             }));
         }
-        let mut replies = queries.filter_map(std::future::ready);
+        let faster_count = peer_ids.len().div_ceil(2).saturating_sub(1);
+        let mut replies = queries.filter_map(std::future::ready).skip(faster_count);
         let round_trip = base.timeout(MAX_ROUND_TRIP, replies.next()).await.ok()?;
         queries.clear();
         round_trip

@@ -111,6 +111,12 @@ impl SnapshotStore {
         Ok(())
     }
 
+    /// Like [`Self::save`], also if the stored snapshot has the same position.
+    pub(crate) async fn replace<M: StateMachine>(&self, snapshot: Snapshot<M>) -> io::Result<()> {
+        *self.stored_position.lock() = None;
+        self.save(snapshot).await
+    }
+
     /// Waits for a write in progress, and refuses later ones.
     pub(crate) async fn close(&self) {
         *self.disk.lock().await = None;

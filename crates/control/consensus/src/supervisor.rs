@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use openraft::async_runtime::WatchReceiver;
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_runtime::{CpuWork, Disk, HedgeConfig, HedgePolicy, Runtime};
-use sandplane_testpoint::is_bug_planted;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 use tokio::sync::mpsc;
 
 use crate::applier::{AppliedState, Applier};
@@ -19,11 +19,21 @@ use crate::network::Network;
 use crate::node::{Node, Raft, StopReason};
 use crate::proposals::Proposals;
 use crate::reads::Reads;
+use crate::restart_proof::check_restart_proof;
 use crate::slowdown::Slowdown;
 use crate::snapshots::{self, SnapshotStore, remove_partial_snapshot};
 use crate::state_lock::StateLock;
 use crate::types::Position;
 use crate::{Applied, Backup, FormatError, OnApply, ReplicaConfig, StartError, StateMachine};
+
+/// What the stored snapshot says about itself.
+#[derive(Clone, Copy)]
+struct StoredHeader {
+    position: Position,
+    group_id: Option<u64>,
+    /// Whether the configuration adds members to those of the snapshot.
+    has_new_members: bool,
+}
 
 /// Loads the disk and spawns the replica's tasks. Needs no peer.
 pub(crate) async fn start_node<M: StateMachine>(
@@ -45,8 +55,13 @@ pub(crate) async fn start_node<M: StateMachine>(
     );
     let ((log, writer), (snapshots, snapshot)) = (log_result?, store_result?);
     check_snapshot(&config, &log, snapshot.as_ref())?;
+    let has_valid_proof = check_restart_proof(&config, &log);
 
-    let stored_ids = snapshot.as_ref().map(|snapshot| (snapshot.position, snapshot.group_id));
+    let stored = snapshot.as_ref().map(|snapshot| StoredHeader {
+        position: snapshot.position,
+        group_id: snapshot.group_id,
+        has_new_members: snapshot.members != config.get_member_ids(),
+    });
     let state = snapshot.map_or_else(AppliedState::default, |snapshot| AppliedState {
         position: Some(snapshot.position),
         machine: snapshot.state,
@@ -74,6 +89,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         on_apply,
         raft: Default::default(),
         log_floor: Default::default(),
+        has_reached_floor: has_valid_proof.into(),
         is_recovered: Default::default(),
         joint_recovery_count: Watched::new(0),
         is_group_new: Default::default(),
@@ -85,7 +101,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         stop_reason: Default::default(),
         is_closed: Default::default(),
     });
-    let task = supervise(node.clone(), writer, submissions, raft_config, initial_state, stored_ids);
+    let task = supervise(node.clone(), writer, submissions, raft_config, initial_state, stored);
     runtime.spawn_detached(run_in_scope(runtime.clone(), Box::pin(task)));
     Ok(node)
 }
@@ -127,10 +143,19 @@ fn check_snapshot<M>(
     }
     let members = config.get_member_ids();
     match snapshot {
-        Some(snapshot) if snapshot.members != members => Err(StartError::Config(format!(
-            "peers has the ids {members:?}, but the data directory belongs to a cluster of {:?}",
-            snapshot.members
-        ))),
+        Some(snapshot) if !snapshot.members.is_subset(&members) => {
+            Err(StartError::Config(format!(
+                "peers has the ids {members:?}, but the data directory belongs to a cluster of {:?}",
+                snapshot.members
+            )))
+        }
+        // A skipped member could still belong to a majority of the former group.
+        Some(snapshot) if snapshot.members != members && !config.lost_peers.is_empty() => {
+            Err(StartError::Config(format!(
+                "lost_peers must be empty while the cluster grows from {:?} to {members:?}",
+                snapshot.members
+            )))
+        }
         _ => Ok(()),
     }
 }
@@ -141,7 +166,7 @@ async fn supervise<M: StateMachine>(
     submissions: mpsc::Receiver<Submission>,
     raft_config: openraft::Config,
     initial_state: Snapshot<M>,
-    stored_ids: Option<(Position, Option<u64>)>,
+    stored: Option<StoredHeader>,
 ) {
     let writer_task = node.runtime.spawn({
         let node = node.clone();
@@ -156,7 +181,7 @@ async fn supervise<M: StateMachine>(
         async move { node.adapt_to_latency().await }
     });
     let run = async {
-        let raft = join_cluster(&node, raft_config, initial_state, stored_ids).await?;
+        let raft = join_cluster(&node, raft_config, initial_state, stored).await?;
         let services = async {
             futures::join!(
                 finish_recovery(&node, &raft),
@@ -187,18 +212,27 @@ async fn supervise<M: StateMachine>(
 
 type Failure = Box<dyn Error + Send + Sync>;
 
-/// `stored_ids` are the position and the group id of the stored snapshot.
 async fn join_cluster<M: StateMachine>(
     node: &Arc<Node<M>>,
     raft_config: openraft::Config,
     initial_state: Snapshot<M>,
-    stored_ids: Option<(Position, Option<u64>)>,
+    stored: Option<StoredHeader>,
 ) -> Result<Raft<M>, Failure> {
-    if let Some((position, group_id)) = stored_ids {
+    if let Some(StoredHeader { position, group_id, .. }) = stored {
         node.log.align_with_snapshot(position).await?;
         node.log.adopt_group_id(group_id).await?;
     }
-    node.learn_floor(initial_state).await?;
+    if node.has_reached_floor.load(Ordering::SeqCst) {
+        record_coverage("raft_floor_skipped");
+        tracing::info!(replica_id = node.config.id, "the shutdown was clean; skipping the floor");
+    } else {
+        node.learn_floor(initial_state).await?;
+    }
+    // Every member has answered under the new ids, so the former group has ended. A return to it would
+    // lose what this one commits.
+    if stored.is_some_and(|stored| stored.has_new_members) {
+        node.store_members().await?;
+    }
     let (network, storage) = (Network(node.clone()), LogStorage(node.log.clone()));
     let raft =
         Raft::new(node.config.id, raft_config.into(), network, storage, Applier(node.clone()))
@@ -211,6 +245,7 @@ async fn finish_recovery<M: StateMachine>(node: &Node<M>, raft: &Raft<M>) {
     if !is_bug_planted("r13_campaigns_below_floor") {
         node.reach_floor().await;
     }
+    node.has_reached_floor.store(true, Ordering::SeqCst);
     raft.runtime_config().elect(true);
     node.establish_group_id().await;
     (node.on_apply)(Applied::CaughtUp);

@@ -185,11 +185,16 @@ impl Coordinator {
         self.node.replica.wait_for_failure().await
     }
 
-    /// Hands over the leadership and stops. The router must be served until this returns.
-    pub async fn shut_down(&self) {
+    /// Hands over the leadership and stops. The router must be served until this returns. The result is
+    /// for [`ReplicaConfig::restart_proof`].
+    pub async fn shut_down(&self) -> Option<sandplane_consensus::RestartProof> {
         self.tasks.lock().clear();
-        self.node.replica.shut_down().await;
+        let proof = self.node.replica.shut_down().await;
         self.node.host_streams.close_all();
+        // Only this process knows of a joint restart whose comparison has not ended.
+        let has_open_comparison = self.node.replica.get_joint_recovery_count() > 0
+            && self.node.get_comparison_stage() != log_comparison::ComparisonStage::Finished;
+        proof.filter(|_| !has_open_comparison)
     }
 }
 

@@ -25,6 +25,7 @@ use crate::arguments::{
 use crate::credentials::CoordinatorTokenArguments;
 use crate::network_arguments::NetworkArguments;
 use crate::node::NodeProcess;
+use crate::proof_file::ProofFile;
 
 #[derive(clap::Args)]
 pub(crate) struct CoordinatorArguments {
@@ -46,6 +47,10 @@ pub(crate) struct CoordinatorArguments {
     /// Directory of the replicated log
     #[arg(long, env = "SANDPLANE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
+    /// Directory on a tmpfs in which a clean shutdown leaves its proof, so that the next start does not
+    /// wait for every peer
+    #[arg(long, env = "SANDPLANE_RUNTIME_DIR", value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
     /// Look for unreferenced objects of every session once in this time
     #[arg(long, env = "SANDPLANE_SWEEP_INTERVAL", value_name = "DURATION", value_parser = parse_positive_duration,
         default_value = format_duration(DEFAULT_SWEEP_INTERVAL))]
@@ -100,7 +105,6 @@ pub(crate) struct CoordinatorArguments {
     network: NetworkArguments,
 }
 
-/// Accepts no word that could be meant to turn the setting off, except for `false`.
 /// Makes the allocator return freed memory sooner and in smaller parts, which saves a sixth of a large
 /// replica's memory; see `journal/replica-memory.md`. It must be called before any thread starts.
 pub(crate) fn configure_allocator() {
@@ -137,6 +141,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
             node_tokens: node_tokens.clone(),
             lost_peers: arguments.lost_peers.into_iter().collect(),
             backup: None,
+            restart_proof: None,
             tuning: Tuning::default(),
         },
         api_tokens: api_tokens.clone(),
@@ -177,9 +182,20 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         node_tokens.replace(&new_node_tokens);
         Ok(())
     });
+    let proof_file = (arguments.runtime_dir.as_ref())
+        .map(|directory| ProofFile::open(directory, &arguments.data_dir, id))
+        .transpose()?;
+    if let Some(file) = &proof_file {
+        config.replica.restart_proof = file.take_proof()?;
+    }
     let coordinator = Coordinator::start(config, process.get_runtime(), disk, store).await?;
     let failure = async { coordinator.wait_for_failure().await.into() };
-    process.serve_router(coordinator.router(), failure, coordinator.shut_down()).await
+    let shut_down = async {
+        if let Some((proof, file)) = coordinator.shut_down().await.zip(proof_file) {
+            file.store_proof(proof);
+        }
+    };
+    process.serve_router(coordinator.router(), failure, shut_down).await
 }
 
 fn read_backup(path: &Path) -> anyhow::Result<Bytes> {

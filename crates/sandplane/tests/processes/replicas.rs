@@ -3,11 +3,14 @@
 use std::fs;
 
 use sandplane_client::Device;
+use sandplane_local_cluster::PortReservation;
 use sandplane_runtime::Body;
 use sandplane_runtime_tokio::create_runtime;
 use tokio::net::TcpSocket;
 
-use crate::support::{REPLICA_IDS, Sandbox, TestCluster, copy_directory, send_request, wait_until};
+use crate::support::{
+    REPLICA_IDS, Sandbox, TestCluster, copy_directory, create_command, send_request, wait_until,
+};
 
 /// Returns the status of a GET with the API token, or `None` if the node does not listen.
 async fn get_status(cluster: &TestCluster, url: &str, path: &str) -> Option<u16> {
@@ -69,6 +72,86 @@ async fn restart_with_a_peer_down_loses_the_quorum_until_the_peer_is_declared_lo
     cluster.terminate_node("2").await.unwrap();
     cluster.set_node_setting("2", "lost_peers", vec![3]);
     cluster.restart_and_wait("2").await;
+    sandbox.evict().await;
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn clean_restart_with_a_peer_down_keeps_the_quorum_and_its_proof_works_once() {
+    let runtime_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let cluster = TestCluster::start_with(|options| {
+        let path = runtime_directory.path().to_str().unwrap();
+        options.coordinator_settings.insert("runtime_dir".into(), path.into());
+    })
+    .await;
+    let mut sandbox = Sandbox::create(&cluster.client, "kept").await;
+    cluster.kill_node("3").await.unwrap();
+    for id in ["1", "2"] {
+        assert!(cluster.terminate_node(id).await.unwrap().success());
+        cluster.restart_and_wait(id).await;
+        sandbox.write(Device::Disk, 0, 100).await;
+        sandbox.checkpoint().await;
+    }
+    assert_eq!(fs::read_dir(&runtime_directory).unwrap().count(), 0);
+
+    let data_dir = cluster.get_node("2").unwrap().data_dir;
+    let copy = data_dir.with_file_name("copy");
+    cluster.terminate_node("2").await.unwrap();
+    copy_directory(&data_dir, &copy);
+    cluster.restart_and_wait("2").await;
+    sandbox.evict().await;
+    cluster.terminate_node("2").await.unwrap();
+    fs::remove_dir_all(&data_dir).unwrap();
+    fs::rename(&copy, &data_dir).unwrap();
+    cluster.restart_node("2").unwrap();
+    wait_until("replica 2 waits for its floor", async || {
+        cluster.read_log("2").contains("have changed since the shutdown")
+    })
+    .await;
+    cluster.restart_and_wait("3").await;
+    cluster.wait_for_node("2").await.unwrap();
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn three_replicas_become_five_which_survive_the_loss_of_two() {
+    let cluster = TestCluster::start().await;
+    let mut sandbox = Sandbox::create(&cluster.client, "kept").await;
+    let ports = [(); 2].map(|()| PortReservation::new(0).unwrap());
+    let mut urls = REPLICA_IDS.map(|id| cluster.get_node(id).unwrap().url).to_vec();
+    urls.extend(ports.iter().map(|port| format!("http://{}", port.address())));
+    for id in ["host-1", "host-2"].into_iter().chain(REPLICA_IDS) {
+        cluster.set_node_setting(id, "coordinators", urls.clone());
+    }
+    for id in ["host-1", "host-2"] {
+        cluster.terminate_node(id).await.unwrap();
+        cluster.restart_and_wait(id).await;
+    }
+    let config_file = cluster.get_node("1").unwrap().data_dir.with_file_name("config.toml");
+    let start_replica = |(id, port): (u32, &PortReservation)| {
+        let mut command =
+            create_command(&format!("coordinator --id {id} --listen {}", port.address()));
+        command.arg("--config").arg(&config_file);
+        command.arg("--data-dir").arg(cluster.get_directory().join(format!("replica-{id}")));
+        tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap()
+    };
+    let _new_replicas: Vec<_> = (4..).zip(&ports).map(start_replica).collect();
+    for id in REPLICA_IDS {
+        sandbox.write(Device::Disk, 0, 100).await;
+        cluster.terminate_node(id).await.unwrap();
+        cluster.restart_node(id).unwrap();
+    }
+    for url in &urls {
+        wait_until("each replica is ready", async || {
+            get_status(&cluster, url, "/readyz").await == Some(200)
+        })
+        .await;
+    }
+    assert_eq!(sandbox.fetch_session().await.epoch, sandbox.session.epoch);
+
+    for id in ["1", "2"] {
+        cluster.kill_node(id).await.unwrap();
+    }
     sandbox.evict().await;
     sandbox.verify().await;
 }

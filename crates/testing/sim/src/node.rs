@@ -41,6 +41,8 @@ struct ServerState {
     faults: Faults,
     has_wrong_store: bool,
     abandoned_timeline: Option<TimelineId>,
+    /// Is kept in memory, apart from the disk.
+    restart_proof: Option<sandplane_consensus::RestartProof>,
     are_syncs_failing: bool,
     /// Whether a disk fault or a shutdown since the start of `process` explains its exit.
     may_exit: bool,
@@ -123,6 +125,7 @@ impl Cluster {
     pub fn cut_power(&self, node: Node) {
         let node = self.resolve_node(node);
         self.get_machine(node).lose_power();
+        self.get_server(node).state.lock().restart_proof = None;
         self.kill_node(node);
         if let Node::Host(number) = node {
             self.get_vms(number).lose_power();
@@ -210,8 +213,10 @@ impl Cluster {
             (state.is_enabled, state.may_exit) = (false, true);
             state.process.as_ref().zip(state.coordinator.clone()).map(|(process, coordinator)| {
                 let (sender, finished) = oneshot::channel::<()>();
+                let cluster = self.clone();
                 process.runtime().spawn_detached(async move {
-                    coordinator.shut_down().await;
+                    let proof = coordinator.shut_down().await;
+                    cluster.get_server(node).state.lock().restart_proof = proof;
                     drop(sender);
                 });
                 finished
@@ -266,8 +271,9 @@ impl Cluster {
         let backup = self.monitor().state.lock().backup.clone();
         let recovery = self.monitor().state.lock().recovery_options;
         let abandoned_timeline = self.get_server(node).state.lock().abandoned_timeline;
+        let restart_proof = self.get_server(node).state.lock().restart_proof.take();
         let config = CoordinatorConfig {
-            replica: ReplicaConfig { backup, ..self.create_replica_config(node) },
+            replica: ReplicaConfig { backup, restart_proof, ..self.create_replica_config(node) },
             api_tokens: ApiTokens::new(create_token("api")),
             timeouts: settings.timeouts,
             segments_per_base: settings.segments_per_base,

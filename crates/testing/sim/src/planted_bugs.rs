@@ -212,4 +212,5 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
     expect_swarm("r29_writer_ignores_existing_segment", P1, "archive_not_replayable", 100),
+    expect_swarm("r39_proof_ignores_disk", Invariant::Consensus, "log_diverged", 1000),
 ];

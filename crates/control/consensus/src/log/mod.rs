@@ -55,6 +55,7 @@ pub(crate) struct Log {
     queue: mpsc::Sender<Change>,
     /// The start of the newest write of a vote, and its end once it is durable.
     vote_write: Mutex<Option<(Instant, Option<Instant>)>>,
+    durable_metadata: Mutex<Metadata>,
     /// The position of the last durable entry.
     pub(crate) durable_position: Watched<Option<Position>>,
     /// The leader that the vote names, if it is known to have won.
@@ -85,6 +86,7 @@ impl Log {
         let log = Arc::new(Self {
             replica_id,
             durable_position: Watched::new(contents.get_last_position()),
+            durable_metadata: Mutex::new(contents.metadata),
             leader: Watched::new(leader),
             contents: Mutex::new(contents),
             queue: sender,
@@ -96,6 +98,10 @@ impl Log {
 
     pub(crate) fn get_metadata(&self) -> Metadata {
         self.contents.lock().metadata
+    }
+
+    pub(crate) fn get_durable_metadata(&self) -> Metadata {
+        *self.durable_metadata.lock()
     }
 
     /// Returns the position of the last entry, durable or not.
@@ -232,6 +238,7 @@ impl Writer {
             let max_index = positions.map(|position| position.index).max().unwrap_or(0);
             self.log.progress.set_writing(true);
             self.files.append(&payload, max_index).await?;
+            *self.log.durable_metadata.lock() = metadata;
             self.log.durable_position.set(last_position);
             changes.drain(..).for_each(|change| (change.on_durable)());
             self.files.compact(metadata).await?;

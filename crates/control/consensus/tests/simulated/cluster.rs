@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_consensus::{
-    Applied, Replica, ReplicaConfig, ReplicaError, StartError, StateMachine, Tuning,
+    Applied, Replica, ReplicaConfig, ReplicaError, RestartProof, StartError, StateMachine, Tuning,
 };
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_runtime_sim::{Machine, MachineConfig, Process, Simulation};
@@ -139,6 +139,8 @@ pub(crate) struct Cluster {
     pub(crate) configs: Vec<ReplicaConfig>,
     pub(crate) machines: Vec<Machine>,
     members: Vec<Option<Member>>,
+    /// What each machine keeps in memory between two processes.
+    pub(crate) restart_proofs: Vec<Arc<Mutex<Option<RestartProof>>>>,
     pub(crate) history: Arc<Mutex<History>>,
     pub(crate) simulation: Simulation,
 }
@@ -158,6 +160,7 @@ impl Cluster {
             configs: peers.keys().map(create_config).collect(),
             machines: (0..size).map(add_machine).collect(),
             members: vec![None; size],
+            restart_proofs: (0..size).map(|_| Arc::default()).collect(),
             history: Arc::default(),
             simulation,
         }
@@ -176,7 +179,8 @@ impl Cluster {
     pub(crate) fn try_start(&mut self, id: usize) -> Result<(), StartError> {
         self.kill(id);
         let process = self.machines[id].start_process();
-        let config = self.configs[id].clone();
+        let restart_proof = self.restart_proofs[id].lock().take();
+        let config = ReplicaConfig { restart_proof, ..self.configs[id].clone() };
         let url = config.peers[&config.id].clone();
         let history = self.history.clone();
         let on_apply = Box::new(move |applied| {
@@ -207,8 +211,16 @@ impl Cluster {
         }
     }
 
+    /// Stops replica `id` cleanly, and keeps its proof for its next start.
+    pub(crate) fn shut_down(&mut self, id: usize) {
+        *self.restart_proofs[id].lock() =
+            self.simulation.block_on(self.get_replica(id).shut_down());
+        self.kill(id);
+    }
+
     pub(crate) fn lose_power(&mut self, id: usize) {
         self.machines[id].lose_power();
+        *self.restart_proofs[id].lock() = None;
         self.members[id] = None;
     }
 

@@ -6,5 +6,6 @@ mod cluster;
 mod operation;
 mod planted;
 mod recovery;
+mod restarts;
 mod storage;
 mod sweep;

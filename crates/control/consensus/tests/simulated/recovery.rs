@@ -19,7 +19,7 @@ fn end_network_faults(cluster: &Cluster) {
     cluster.simulation.network().heal();
 }
 
-fn assert_unavailable(cluster: &Cluster, id: usize) {
+pub(crate) fn assert_unavailable(cluster: &Cluster, id: usize) {
     let result = cluster.simulation.block_on(cluster.get_member(id).append());
     assert!(matches!(result, Err(ReplicaError::Timeout(_))), "violation: {result:?}");
     assert!(!cluster.get_replica(id).is_ready());

@@ -32,7 +32,7 @@ struct Run {
     rng: ChaCha8Rng,
     are_clients_running: Arc<AtomicBool>,
     /// Earlier contents of each disk, the empty one included.
-    images: [Vec<DiskImage>; 3],
+    images: Vec<Vec<DiskImage>>,
     /// The replica whose disk has lost data, until it is ready again. One at a time is tolerated.
     recovering_id: Option<usize>,
 }
@@ -51,7 +51,7 @@ impl Run {
 
     fn repair(&mut self) {
         self.cluster.simulation.network().heal();
-        for id in 0..3 {
+        for id in 0..self.images.len() {
             self.cluster.machines[id].disk().set_full(false);
             match self.cluster.find_member(id) {
                 Some(member) if !has_failed(member) => member.process.resume(),
@@ -65,9 +65,10 @@ impl Run {
         let is_ready = |id| cluster.find_member(id).is_some_and(|it| it.replica.is_ready());
         self.recovering_id = self.recovering_id.filter(|&id| !is_ready(id));
         let leader = cluster.find_leader().filter(|_| rng.random_bool(0.4));
-        let id = leader.unwrap_or_else(|| rng.random_range(0..3));
+        let size = cluster.machines.len();
+        let id = leader.unwrap_or_else(|| rng.random_range(0..size));
         let machine = cluster.machines[id].clone();
-        let other = &cluster.machines[(id + rng.random_range(1..3)) % 3];
+        let other = &cluster.machines[(id + rng.random_range(1..size)) % size];
         let network = cluster.simulation.network();
         self.images[id].push(machine.disk().take_image());
         match rng.random_range(0..20) {
@@ -77,17 +78,19 @@ impl Run {
             3 => cluster.kill(id),
             4 => cluster.lose_power(id),
             5 => {
-                (0..3).for_each(|id| cluster.lose_power(id));
+                (0..size).for_each(|id| cluster.lose_power(id));
                 self.repair();
             }
             6 => self.start(id),
             7 => cluster.find_member(id).iter().for_each(|member| member.process.pause()),
             8 => machine.disk().stall_syncs(rng.random_range(0..2000) * MILLISECOND),
             9 => machine.disk().set_full(true),
-            10 => {
+            10 | 14 => {
+                let proof = cluster.restart_proofs[id].clone();
                 if let Some(Member { replica, process, .. }) = cluster.find_member(id).cloned() {
                     process.runtime().spawn_detached(async move {
-                        replica.shut_down().await;
+                        let result = replica.shut_down().await;
+                        *proof.lock() = result;
                         process.kill();
                     });
                 }
@@ -114,7 +117,8 @@ pub(crate) fn run_seed(seed: u64) -> (u64, usize) {
     let tuning = if seed.is_multiple_of(4) { Tuning::default() } else { create_small_tuning() };
     let mut hardware = MachineConfig::default();
     hardware.disk.sync_latency *= [1, 1, 20][seed as usize % 3];
-    let cluster = Cluster::new(seed, 3, &tuning, &hardware);
+    let size = if seed % 5 == 4 { 5 } else { 3 };
+    let cluster = Cluster::new(seed, size, &tuning, &hardware);
     let mut rng = cluster.simulation.create_rng("faults");
     let mut choose_probability = || [0.0, 0.01, 0.05][rng.random_range(0..3)];
     cluster.simulation.network().configure(|config| {
@@ -130,7 +134,7 @@ pub(crate) fn run_seed(seed: u64) -> (u64, usize) {
         cluster,
         rng,
         are_clients_running: Arc::new(AtomicBool::new(true)),
-        images: std::array::from_fn(|_| vec![DiskImage::default()]),
+        images: vec![vec![DiskImage::default()]; size],
         recovering_id: None,
     };
 
@@ -174,6 +178,7 @@ fn random_faults_cause_no_wrong_result_and_the_cluster_recovers() {
     assert!(acknowledged_count > 100 * get_seeds().count());
     for name in [
         "raft_duplicate_batch_ignored",
+        "raft_floor_skipped",
         "raft_log_segment_removed",
         "raft_log_torn_tail",
         "raft_log_truncated",

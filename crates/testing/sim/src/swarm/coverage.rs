@@ -112,6 +112,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "partly_loaded_vm_captured",
     "precopy_round_started",
     "raft_duplicate_batch_ignored",
+    "raft_floor_skipped",
     "raft_log_segment_removed",
     "raft_log_torn_tail",
     "raft_log_truncated",

@@ -140,6 +140,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         faults.extend(generator.draw_slow_restores(phase));
         faults.extend(generator.draw_page_losses(phase, &faults));
         faults.extend(generator.draw_archive_faults(phase, &faults));
+        faults.extend(generator.draw_clean_restart(phase));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);

@@ -12,7 +12,7 @@ use sandplane_vm_sim::DiskLoss;
 use super::{DRAIN_PATH, Generator, IDLE_TIMEOUT_PATH, RAFT_APPEND_PATH, TRIGGERS};
 use crate::host_messages::{ASSIGNMENTS_PATH, HEARTBEAT_PATH, REPORT_PATH};
 use crate::swarm::settings::Draw;
-use crate::{Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
+use crate::{DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};
 
 /// A host repeats a call after one heartbeat interval, but not sooner than this.
 const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -120,6 +120,37 @@ impl Generator<'_> {
                 isolation,
             ),
         ]
+    }
+
+    /// One follower lags or is down while the other shuts down cleanly. The disk of that one may be rolled
+    /// back before it restarts, and an election follows.
+    pub(super) fn draw_clean_restart(&mut self, phase: Duration) -> Vec<Fault> {
+        if !self.rng.random_bool(SEQUENCE_PROBABILITY) {
+            return Vec::new();
+        }
+        let start = phase.mul_f64(self.rng.random_range(0.1..0.6));
+        let (lag, downtime) = (self.rng.draw_millis(1000..=4000), self.rng.draw_millis(200..=600));
+        let (node, restart_time) = (Node::Follower(2), start + lag + downtime);
+        let mut faults = vec![create_fault(start + lag, downtime, FaultKind::Shutdown(node))];
+        if self.rng.random_bool(0.3) {
+            faults.push(create_fault(start, lag * 4, create_power_loss(Node::Follower(1))));
+            return faults;
+        }
+        let disk = Some(DiskFault::RolledBack(lag));
+        let rollback =
+            FaultKind::Crash { node, is_power_loss: false, disk, vm_loss: DiskLoss::Nothing };
+        let cut_off_leader = |destinations| FaultKind::Partition {
+            sources: vec![Node::Leader],
+            destinations,
+            is_one_way: false,
+        };
+        let isolation = cut_off_leader(self.list_replicas());
+        faults.extend([
+            create_fault(start, restart_time - start, cut_off_leader(vec![Node::Follower(1)])),
+            create_fault(restart_time - downtime / 2, downtime / 2, rollback),
+            create_fault(restart_time - downtime / 4, self.rng.draw_millis(2000..=8000), isolation),
+        ]);
+        faults
     }
 
     /// A host is cut off for about one of its timeouts, and the leader fails near the end.
