@@ -131,7 +131,7 @@ async fn three_replicas_become_five_which_survive_the_loss_of_two() {
     let start_replica = |(id, port): (u32, &PortReservation)| {
         let mut command =
             create_command(&format!("coordinator --id {id} --listen {}", port.address()));
-        command.arg("--config").arg(&config_file);
+        command.arg("--config").arg(&config_file).stderr(std::process::Stdio::null());
         command.arg("--data-dir").arg(cluster.get_directory().join(format!("replica-{id}")));
         tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap()
     };
