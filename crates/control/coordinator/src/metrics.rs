@@ -21,12 +21,12 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             .set(cluster.count_sessions(state) as i64);
     }
     for &state in HostState::ALL {
-        let host_count = cluster.hosts().filter(|host| host.state() == state).count();
+        let host_count = cluster.list_fleet_hosts().filter(|host| host.state() == state).count();
         hosts.get_or_create(&[("state", state.as_str())]).set(host_count as i64);
     }
     let host_health = StateGauges::default();
     for &health in HostHealth::ALL {
-        let host_count = cluster.hosts().filter(|host| host.health() == health).count();
+        let host_count = cluster.list_fleet_hosts().filter(|host| host.health() == health).count();
         host_health.get_or_create(&[("health", health.as_str())]).set(host_count as i64);
     }
     let mut registry = Registry::with_prefix("sandplane");
@@ -76,7 +76,10 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         (
             "undrained_lost_hosts",
             "Lost hosts that are not marked for a drain",
-            list_lost_hosts().filter(|host| !host.is_draining()).count() as u64,
+            cluster
+                .list_fleet_hosts()
+                .filter(|host| host.state() == HostState::Lost && !host.is_draining())
+                .count() as u64,
         ),
         (
             "lost_sessions",

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use http::Method;
-use sandplane_lifecycle::{CallId, Generation, HostId, SessionId, TemplateName};
-use sandplane_protocol::api::{ExpectedGeneration, Host, HostVerification, Session, VmComparison};
+use sandplane_lifecycle::{CallId, Generation, HostId, Incarnation, SessionId, TemplateName};
+use sandplane_protocol::api::{
+    ExpectedGeneration, ExpectedIncarnation, Host, HostVerification, Session, VmComparison,
+};
 use sandplane_protocol::resume_fence::REQUEST_ID_HEADER;
 
 use crate::exchange::{Request, decode_json};
@@ -44,6 +46,17 @@ impl Client {
         let mut request = Request::new(Method::POST, format!("/v1/hosts/{id}/drain"))
             .with_json(&ExpectedGeneration { generation });
         request.headers.insert(REQUEST_ID_HEADER, request_id.0.into());
+        decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
+    }
+
+    /// Takes a lost host off the lists of the fleet, until it is heard again.
+    pub async fn remove_host(
+        &self,
+        id: &HostId,
+        incarnation: Incarnation,
+    ) -> Result<Host, ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/hosts/{id}/remove"))
+            .with_json(&ExpectedIncarnation { incarnation });
         decode_json(self.send_with_failover(&request, Latency::Consensus).await?)
     }
 

@@ -78,6 +78,7 @@ async fn client_and_metrics_tokens_open_only_their_routes() {
         "POST /v1/hosts/host-1/drain",
         "POST /v1/hosts/host-1/undrain",
         "POST /v1/hosts/host-1/confirm-lost",
+        "POST /v1/hosts/host-1/remove",
         "POST /v1/hosts/host-1/verify",
         "GET /v1/hosts/host-1/vms",
         "GET /v1/backup",

@@ -5,9 +5,9 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use sandplane_lifecycle::{HostId, HostState};
+use sandplane_lifecycle::{HostId, HostState, SessionState};
 
-use crate::support::{Sandbox, TestCluster, create_command, wait_until};
+use crate::support::{SECOND, Sandbox, TestCluster, create_command, wait_until};
 
 /// Logs the host, and fails while a file `HOST.fail` exists.
 const SCRIPT: &str = "echo \"$ROLL_HOST\" >> rolled; test ! -e \"$ROLL_HOST.fail\"";
@@ -83,6 +83,32 @@ async fn roll_finishes_one_zone_before_it_starts_the_next() {
     let mut roll = start_roll(&cluster, "--no-restart --batch-size 3");
     assert_eq!(wait_for_exit_code(&mut roll).await, Some(0));
     assert!(read_file(&cluster, "rolled").ends_with("host-3\nhost-2\n"));
+}
+
+#[tokio::test]
+async fn removed_host_leaves_the_fleet_and_keeps_its_vm_if_it_returns() {
+    let cluster =
+        TestCluster::start_with(|options| options.timeouts.suspect_timeout = 3 * SECOND).await;
+    let sandbox = Sandbox::create(&cluster.client, "kept").await;
+    let host = cluster.client.get_host(&sandbox.get_host()).await.unwrap();
+    let (id, other_id) = (&host.id, cluster.get_other_host(&host.id));
+    cluster.run_cli(&format!("fleet remove {id}")).expect_failure(1, &["is not lost"]);
+    cluster.kill_node(id.as_str()).await.unwrap();
+    wait_until("the loss is confirmed", async || {
+        cluster.client.confirm_host_lost(id, host.incarnation).await.is_ok()
+    })
+    .await;
+    cluster.run_cli(&format!("fleet remove {id}")).expect_text();
+    let hosts = cluster.client.list_hosts().await.unwrap();
+    assert_eq!(Vec::from_iter(hosts.into_iter().map(|host| host.id)), [other_id]);
+
+    cluster.restart_and_wait(id.as_str()).await;
+    assert_eq!(cluster.client.get_host(id).await.unwrap().incarnation, host.incarnation.next());
+    wait_until("the VM is found", async || {
+        sandbox.fetch_session().await.state == SessionState::Active
+    })
+    .await;
+    sandbox.verify().await;
 }
 
 #[tokio::test]

@@ -33,6 +33,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::UploadAbandoned(_)
         | Refusal::SnapshotDeleted(_)
         | Refusal::UnsupportedRules(..)
+        | Refusal::HostNotLost(_)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,

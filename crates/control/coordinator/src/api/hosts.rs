@@ -25,7 +25,7 @@ pub(super) async fn list_hosts(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<api::HostList>, ApiError> {
     let state = node.read_linearizable(Clone::clone).await?;
-    Ok(Json(api::HostList { hosts: state.hosts().map(to_api_host).collect() }))
+    Ok(Json(api::HostList { hosts: state.list_fleet_hosts().map(to_api_host).collect() }))
 }
 
 /// Evict every VM of a host, and place no more on it.
@@ -87,6 +87,20 @@ pub(super) async fn confirm_host_lost(
         StatusCode::OK,
     )
     .await
+}
+
+/// Take a lost host off the lists of the fleet, until it is heard again.
+#[utoipa::path(
+    post, path = "/v1/hosts/{id}/remove", params(("id" = String, Path)), request_body = api::ExpectedIncarnation,
+    responses((status = 200, description = "The host", body = api::Host), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn remove_host(
+    State(node): State<Arc<Node>>,
+    Checked(Path(id)): Checked<Path<HostId>>,
+    JsonBody(request): JsonBody<api::ExpectedIncarnation>,
+) -> HostResponse {
+    let command = Command::Host(HostCommand::Remove(id.clone(), request.incarnation));
+    update_host(&node, &id, command, StatusCode::OK).await
 }
 
 async fn update_host(

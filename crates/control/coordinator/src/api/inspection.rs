@@ -88,7 +88,7 @@ pub(super) async fn get_overview(
         rollback_required_count: cluster.count_rollback_required_sessions() as u64,
         are_resumes_partial: complete_count < node.config.replica.peers.len(),
         sessions: SessionState::ALL.iter().map(count_sessions).collect(),
-        hosts: cluster.hosts().map(to_api_host).collect(),
+        hosts: cluster.list_fleet_hosts().map(to_api_host).collect(),
         replicas,
         resumes: compute_percentiles(durations),
     };

@@ -52,7 +52,7 @@ use crate::node::Node;
         verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
-        hosts::confirm_host_lost, cluster::list_templates, cluster::add_template, cluster::update_tags,
+        hosts::confirm_host_lost, hosts::remove_host, cluster::list_templates, cluster::add_template, cluster::update_tags,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
@@ -105,6 +105,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{id}/undrain", post(hosts::undrain_host))
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
+        .route("/v1/hosts/{id}/remove", post(hosts::remove_host))
         .route("/v1/hosts/{id}/verify", post(fleet::verify_host))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))

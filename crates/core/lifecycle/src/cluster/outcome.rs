@@ -139,6 +139,10 @@ pub enum Refusal {
     #[error("host {0} is sending heartbeats")]
     #[tag(104)]
     HostAlive(HostId),
+    /// Only a lost host can be removed.
+    #[error("host {0} is not lost; drain it, power it off and run `sandplane fleet confirm-lost`")]
+    #[tag(120)]
+    HostNotLost(HostId),
     /// A recovery has not finished.
     #[error("the cluster is recovering; `sandplane fleet status` shows what it waits for")]
     #[tag(502)]

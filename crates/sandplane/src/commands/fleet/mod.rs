@@ -67,6 +67,11 @@ enum FleetCommand {
         #[arg(long, value_name = "N")]
         incarnation: u64,
     },
+    /// Take a lost host that is gone for good off the lists and alerts
+    Remove {
+        /// The host
+        host: HostId,
+    },
     /// Write the coordinators' state to a file, for `sandplane coordinator --restore`
     Backup {
         /// The file, which is replaced atomically
@@ -137,6 +142,9 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
         }
         FleetCommand::ConfirmLost { host, incarnation } => {
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
+        }
+        FleetCommand::Remove { host } => {
+            client.remove_host(&host, client.get_host(&host).await?.incarnation).await?
         }
         FleetCommand::Backup { file } => return backup::write_backup(&client, &file, format).await,
         FleetCommand::Store(command) => {

@@ -53,6 +53,7 @@ impl Command {
             Self::Host(
                 HostCommand::SetDraining { .. }
                 | HostCommand::ClaimDrain(..)
+                | HostCommand::Remove(..)
                 | HostCommand::ConfirmLost(..),
             ) => (true, false),
             Self::Session(

@@ -101,6 +101,9 @@ pub enum HostCommand {
         #[tag(3)]
         silence: Duration,
     },
+    /// Takes a lost host off the lists of the fleet, until it is heard again.
+    #[tag(20)]
+    Remove(HostId, Incarnation),
 }
 
 impl HostCommand {
@@ -131,6 +134,7 @@ impl HostCommand {
                 Err(Refusal::StaleObservation)
             }
             Self::DegradeLease { lease, state, .. } => transaction.degrade_lease(&lease, state),
+            Self::Remove(host, incarnation) => transaction.remove_host(&host, incarnation),
             Self::RenewLease(lease) => transaction.renew_lease(&lease),
             Self::RecordSilence { lease, silence, .. } => {
                 transaction.record_silence(&lease, silence)

@@ -137,6 +137,10 @@ pub struct Host {
     pub(crate) supported_rules: u32,
     #[tag(26)]
     pub(crate) zone: Option<Zone>,
+    /// Whether an operator has stated that the lost host is gone for good. The record stays, so that a
+    /// return repeats no incarnation and finds its VMs.
+    #[tag(40)]
+    pub(crate) is_removed: bool,
 }
 
 impl Host {

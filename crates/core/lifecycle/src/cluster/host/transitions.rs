@@ -13,6 +13,13 @@ use crate::{
     Refusal, Registration, Session, VmSize,
 };
 
+impl crate::ClusterState {
+    /// Returns the hosts that operators see: all but the removed ones.
+    pub fn list_fleet_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts().filter(|host| !host.is_removed)
+    }
+}
+
 impl Transaction<'_> {
     /// Commits a new incarnation. Activated VMs stay under the previous incarnation's lease until
     /// the new one reports them.
@@ -178,6 +185,20 @@ impl Transaction<'_> {
         self.degrade_lease(&lease, LeaseState::Lost)
     }
 
+    pub(crate) fn remove_host(
+        &mut self,
+        id: &HostId,
+        incarnation: Incarnation,
+    ) -> Result<(), Refusal> {
+        let host = self.state.require_host(id)?;
+        host.check_incarnation(incarnation)?;
+        if host.lease().state != LeaseState::Lost {
+            return Err(Refusal::HostNotLost(id.clone()));
+        }
+        self.update_host(id, |host| host.is_removed = true);
+        Ok(())
+    }
+
     /// Silence retires no activated VM: it only changes what the coordinator knows about it.
     pub(crate) fn degrade_lease(&mut self, id: &LeaseId, state: LeaseState) -> Result<(), Refusal> {
         let lease = self.require_lease_generation(id)?;
@@ -232,6 +253,7 @@ impl Transaction<'_> {
         self.update_host(&id.host, |host| {
             host.leases.insert(id.incarnation, lease);
             host.leased_since = leased_since;
+            host.is_removed = false;
         });
         Ok(())
     }
