@@ -127,7 +127,7 @@ pub struct Assignment {
     /// What each manifest must say if the session's latest rollback continued on this VM.
     #[tag(60)]
     pub rollback_hint: Option<Box<RecordHint>>,
-    /// The session's number of completed rollbacks.
+    /// The session's number of completed rollbacks, or 0 unless the VM is the activated one.
     #[tag(61)]
     pub rollback_count: u64,
     /// Whether the entry that recorded `saved` is not known to be archived.

@@ -83,7 +83,9 @@ impl ClusterState {
     pub(crate) fn may_have_discarded_vm(&self, session: &Session, vm: VmId) -> bool {
         self.has_version5_rules()
             && session.saved().is_some_and(|saved| {
-                saved.snapshot.manifest.is_truncated() && saved.id.may_supersede(vm)
+                self.is_incarnation_before_restore(saved.id.incarnation)
+                    && saved.snapshot.manifest.is_truncated()
+                    && saved.id.may_supersede(vm)
             })
     }
 

@@ -468,7 +468,7 @@ impl Session {
                 absent_in: status.and_then(|status| status.absent_in),
                 vm_reboot_count: status.map_or(0, |status| status.reboot_count),
                 rollback_hint: activated.and_then(|_| self.get_rollback_hint()),
-                rollback_count: self.rollback_count,
+                rollback_count: activated.map_or(0, |_| self.rollback_count),
                 required_index: match intent {
                     Intent::Retire => self.extension().archive.destroy_index,
                     _ => self.get_run_index(),
