@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostFaults, LogIndex, SessionId, StoreId, Term, Timeouts, VmInventory,
-    VmReport,
+    AssignmentUpdate, Epoch, HostFaults, LogIndex, SessionId, SnapshotOrigin, SnapshotRef, StoreId,
+    Term, Timeouts, VmInventory, VmReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +127,9 @@ pub enum HostRequest {
     /// Commits the summary of the VMs that have no assignment.
     #[tag(5)]
     Inventory(VmInventory),
+    /// Asks which snapshots may need the objects of this writer. The reply is linearizable.
+    #[tag(6)]
+    FindRoots(SnapshotOrigin),
 }
 
 /// A message from the replica.
@@ -171,6 +174,9 @@ pub enum HostReply {
     /// Answers [`HostRequest::FindDeletedSessions`].
     #[tag(4)]
     DeletedSessions(DeletedSessions),
+    /// Answers [`HostRequest::FindRoots`]. `None`: any object may be needed.
+    #[tag(5)]
+    Roots(Option<Vec<SnapshotRef>>),
 }
 
 /// The deleted or unknown ones among a host's cached sessions.
@@ -203,6 +209,9 @@ pub struct HeartbeatReply {
     /// Whether no restore has put `store_id` in doubt, or the hosts have confirmed it since.
     #[tag(5)]
     pub is_store_trusted: bool,
+    /// Whether the host is draining, and so must release its pins.
+    #[tag(6)]
+    pub is_draining: bool,
 }
 
 /// A request has failed.

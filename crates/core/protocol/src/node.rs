@@ -132,6 +132,23 @@ impl Rpc for Register {
     type Reply = RegisterReply;
 }
 
+/// Coordinator to host: asks it to store a damaged pack or manifest again, if its cache has that intact.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub struct RepairObject {
+    /// The agent that may answer.
+    #[tag(1, required)]
+    pub recipient: HostIdentity,
+    /// The object's key.
+    #[tag(2)]
+    pub key: String,
+}
+
+impl Rpc for RepairObject {
+    const PATH: &'static str = "/node/v5/repair-object";
+    /// Whether the object now reads intact.
+    type Reply = bool;
+}
+
 /// Coordinator to host: asks what the driver lists, without regard to assignments.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct ListVms {

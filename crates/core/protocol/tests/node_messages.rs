@@ -92,6 +92,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     }
     fuzz_message(HostMessage::Serving(vec![(session.clone(), epoch); 2]));
     let reply = HeartbeatReply {
+        is_draining: false,
         is_granted: true,
         timeouts,
         update: update.clone(),

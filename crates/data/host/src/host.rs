@@ -52,6 +52,10 @@ pub(crate) struct Host {
     pub(crate) lease_signal: Notify,
     /// Signals a change of what the file `log-position` holds.
     pub(crate) assignment_signal: Notify,
+    /// Signals that a VM is gone or a drain has begun.
+    pub(crate) scrub_signal: Notify,
+    /// As of the latest heartbeat.
+    pub(crate) is_draining: AtomicBool,
     /// Signals each completed write of that file.
     pub(crate) position_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
@@ -152,6 +156,8 @@ impl Host {
             lease_signal: Notify::new(),
             assignment_signal: Notify::new(),
             position_signal: Notify::new(),
+            scrub_signal: Notify::new(),
+            is_draining: AtomicBool::new(false),
             eviction_pauses: create_pause_histogram(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))

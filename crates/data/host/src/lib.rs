@@ -11,6 +11,7 @@ mod health;
 mod host;
 mod metrics;
 mod proxy;
+mod scrub;
 mod server;
 mod shutdown;
 mod vm;
@@ -194,6 +195,12 @@ async fn run_agent(
         Err(error) => return error,
     };
     let _space_task = host.runtime.spawn(cache.clone().watch_free_space());
+    // The first inventory must announce the pins.
+    let _scrub_task = host.engine.may_keep_pins().then(|| {
+        host.link.set_pin_status(None);
+        scrub::update_pin_status(host);
+        host.runtime.spawn(scrub::run_scrub(host.clone()))
+    });
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
     let _foreign_vm_task = host.runtime.spawn(foreign_vms::watch_foreign_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));

@@ -10,7 +10,7 @@ use sandplane_lifecycle::{HostFaults, Intent, VmKey};
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, ConfirmNetworkPolicy, FindStoreChallenge, FindStoreMarker,
     GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, IdleVm, ListIdleVms,
-    ListUploads, ListVms, ProbeHost, UploadProgress, VerifyHost,
+    ListUploads, ListVms, ProbeHost, RepairObject, UploadProgress, VerifyHost,
 };
 use sandplane_protocol::proxy::GuestPath;
 use sandplane_protocol::rpc::{Message, Rpc};
@@ -46,6 +46,7 @@ pub(crate) fn create_router(
         .route(ConfirmChallengeMiss::PATH, post(confirm_challenge_miss))
         .route(GetHostEvidence::PATH, post(get_host_evidence).with_state(sources))
         .route(ConfirmNetworkPolicy::PATH, post(confirm_network_policy))
+        .route(RepairObject::PATH, post(repair_object))
         .route(ListVms::PATH, post(list_vms))
         .route(ListIdleVms::PATH, post(list_idle_vms))
         .route(ListUploads::PATH, post(list_uploads))
@@ -146,6 +147,16 @@ async fn confirm_network_policy(
         Some(slot) if wait_for_policy(host, &slot, request.generation).await => Ok(Message(())),
         _ => Err(ErrorCode::Unavailable.with_message("the VM has not received the policy yet")),
     }
+}
+
+async fn repair_object(
+    State(registered): State<Registered>,
+    Message(RepairObject { recipient, key }): Message<RepairObject>,
+) -> Result<Message<bool>, ApiError> {
+    let host = get_recipient(&registered, &recipient)?;
+    let result = host.engine.repair_object(&key).await;
+    host.scrub_signal.notify_one();
+    Ok(Message(result.inspect_err(|error| tracing::debug!(key, %error, "no repair")).is_ok()))
 }
 
 async fn list_vms(

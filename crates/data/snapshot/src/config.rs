@@ -69,6 +69,12 @@ pub struct EngineConfig {
     /// Whether a read of a pack's first frame includes the pack's index, which otherwise takes a request
     /// of its own. Turn it off only where an index is about as long as its pages.
     pub prefetches_indexes: bool,
+    /// Whether an eviction pins the inherited packs that the cache holds. Otherwise it reads them back, which
+    /// takes a download of all that the VM holds, and also covers the loss of this host's disk after damage
+    /// in the store. Turn it off for a store without redundancy. See `journal/pins.md`.
+    pub pins_packs: bool,
+    /// A pin is scrubbed at this age even if the cache has room for it.
+    pub max_pin_age: Duration,
     /// Delay before the first retry of a failed request.
     pub initial_retry_delay: Duration,
     /// Maximum delay between retries.
@@ -102,6 +108,8 @@ impl Default for EngineConfig {
             prefetch_concurrency: 64,
             prefetch_read_bytes: 8 << 20,
             prefetches_indexes: true,
+            pins_packs: true,
+            max_pin_age: Duration::from_secs(6 * 3600),
             initial_retry_delay: Duration::from_millis(50),
             max_retry_delay: Duration::from_secs(2),
             stall_timeout: Duration::from_secs(30),

@@ -15,9 +15,11 @@ mod hints;
 mod io;
 mod lenders;
 mod marker;
+mod pinning;
 mod read;
 mod read_back;
 mod restore;
+mod scrub;
 mod stats;
 mod store;
 mod template_image;
@@ -27,7 +29,7 @@ mod tombstones;
 mod upload;
 mod verification;
 
-pub use cache::{CachePin, ObjectCache, SpaceClaim, format_cache_file_name};
+pub use cache::{CachePin, DurablePin, ObjectCache, SpaceClaim, format_cache_file_name};
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;
@@ -39,6 +41,7 @@ pub use read_back::ReadBackProgress;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
 };
+pub use scrub::{ObjectRoots, RepairError};
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
 pub use template_uploads::TemplateUploads;

@@ -1,4 +1,4 @@
-//! Reading a snapshot's inherited packs from the store while a VM can still replace their pages.
+//! Pinning a snapshot's inherited packs, or reading them from the store, while a VM can still replace their pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -8,6 +8,7 @@ use futures::future::select;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{ReadBackPlan, SnapshotOrigin, SnapshotRef};
+use sandplane_testpoint::record_coverage;
 use sandplane_vm::PageSets;
 use tokio::sync::Notify;
 
@@ -21,7 +22,7 @@ use crate::{RestoreError, SnapshotEngine};
 /// What the read-backs of one eviction share, so that each page is read once.
 #[derive(Default)]
 pub struct ReadBackProgress {
-    /// The pages that were read intact, by the key of their pack.
+    /// The pages that were pinned or read intact, by the key of their pack.
     verified_pages: Mutex<BTreeMap<String, RoaringBitmap>>,
     promotion: Arc<Signal>,
     /// The keys of the packs that a successor of the running read-back's snapshot inherits.
@@ -66,7 +67,7 @@ impl ReadBackProgress {
 
 impl SnapshotEngine {
     /// Checks that the store can supply each page of `plan.snapshot` that is not in `missing_pages`,
-    /// template pages included. No pack is read from the cache. It waits during a store outage, and an
+    /// template pages included, unless it can pin the page's pack. It waits during a store outage, and an
     /// object that stays unreadable otherwise counts as corrupt.
     ///
     /// A final read-back omits the packs that the snapshot's own upload wrote, and ends with each
@@ -158,8 +159,12 @@ impl Operation<'_> {
         let reads: Vec<_> = reads.collect();
         let read_bytes: u64 = reads.iter().map(|it| it.byte_range.end - it.byte_range.start).sum();
         // A whole pack takes one request, and is verified without decompressing it.
-        let pages = if 2 * read_bytes >= source.pack.length() - u64::from(source.pack.index_length)
-        {
+        let is_whole = 2 * read_bytes >= source.pack.length() - u64::from(source.pack.index_length);
+        let read_bytes = if is_whole { source.pack.length() } else { read_bytes };
+        let pages = if self.pin_pack(&source, read_bytes).await? {
+            record_coverage("inherited_pack_pinned");
+            source.pack.layout.pages.clone()
+        } else if is_whole {
             let pages = source.pack.layout.pages.clone();
             self.verify_whole_pack(source).await?;
             pages

@@ -23,6 +23,10 @@ pub struct EngineStats {
     pub hedged_reads: u64,
     /// Verified bytes read from the host's cache.
     pub cached_bytes: u64,
+    /// Bytes of pinned packs that the scrub has read intact.
+    pub scrubbed_bytes: u64,
+    /// Damaged objects that were stored again from the cache.
+    pub repaired_objects: u64,
     /// Uploads that have started and have neither ended nor been dropped.
     pub uploads_in_flight: u64,
     /// Restores that have started and have neither ended nor been dropped.

@@ -103,6 +103,10 @@ pub(crate) struct HostArguments {
     /// Load every page of a VM before it runs, so that it never waits for the object store
     #[arg(long, env = "SANDPLANE_EAGER_RESTORE")]
     eager_restore: bool,
+    /// Make each eviction read back all that its VM holds, instead of pinning it in the cache; for an object
+    /// store without redundancy
+    #[arg(long, env = "SANDPLANE_READ_BACK")]
+    read_back: bool,
     /// Limit on second requests, as a percentage of the object store reads for which a VM waits; 0
     /// disables them, and 100 sends each such read twice at once
     #[arg(long, env = "SANDPLANE_HEDGE_PERCENT", value_name = "N", default_value_t = EngineConfig::default().hedge_percent,
@@ -184,6 +188,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         },
         store_address,
         snapshot: EngineConfig {
+            pins_packs: !arguments.read_back,
             hedge_percent: arguments.hedge_percent,
             ..EngineConfig::default()
         },

@@ -170,7 +170,7 @@ async fn damaged_snapshot_is_reported_and_its_objects_are_kept() {
 
 #[tokio::test]
 async fn damaged_snapshot_is_reported_and_can_be_repaired_in_the_default_restore_mode() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::start_without_repairs().await;
     let check_case = async |(id, extension, damage): (&str, &str, Damage)| {
         let sandbox = Sandbox::create(&cluster.client, id).await;
         sandbox.evict().await;

@@ -63,7 +63,10 @@ fn create_adapter_config(cluster: &TestCluster) -> ClientConfig {
 
 impl Adapter {
     async fn start() -> Self {
-        let cluster = TestCluster::start().await;
+        Self::start_on(TestCluster::start().await)
+    }
+
+    fn start_on(cluster: TestCluster) -> Self {
         std::fs::write(cluster.get_directory().join("image"), generate_bytes(1, MIB)).unwrap();
         cluster
             .run_cli("template build base --disk-image image --memory 1MiB --disk 2MiB")
@@ -198,7 +201,7 @@ async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
 
 #[tokio::test]
 async fn connect_and_automatic_resume_revive_a_sandbox_whose_object_was_put_back() {
-    let adapter = Adapter::start().await;
+    let adapter = Adapter::start_on(TestCluster::start_without_repairs().await);
     let sandbox = adapter.create_sandbox(json!({})).await;
     let (id, cluster) = (get_id(&sandbox), &adapter.cluster);
     let request_line = format!("POST /sandboxes/{id}/connect");

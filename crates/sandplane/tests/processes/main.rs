@@ -30,6 +30,7 @@ mod inspection;
 mod leases;
 mod overload;
 mod paging;
+mod pins;
 mod replicas;
 mod roll;
 mod support;

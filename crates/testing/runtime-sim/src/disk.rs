@@ -143,6 +143,20 @@ impl SimDisk {
         self.state.lock().cached.keys().cloned().collect()
     }
 
+    /// Returns the contents of the file `name` that are certain to survive a power loss.
+    pub fn read_durable_file(&self, name: &str) -> Option<Vec<u8>> {
+        Some(self.state.lock().durable.get(name)?.lock().durable.clone())
+    }
+
+    /// Changes the file `name` on the device and in the page cache, as bit rot does.
+    pub fn change_file(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
+        if let Ok(inode) = self.find_inode(name) {
+            let inode = &mut *inode.lock();
+            change(&mut inode.cached);
+            *inode = Inode::from_durable(std::mem::take(&mut inode.cached));
+        }
+    }
+
     /// Copies all files as reads would return them.
     pub fn take_image(&self) -> DiskImage {
         let state = self.state.lock();

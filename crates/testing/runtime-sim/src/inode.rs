@@ -35,7 +35,7 @@ fn write_bytes(contents: &mut Vec<u8>, offset: usize, data: &[u8]) {
 pub(crate) struct Inode {
     /// What reads return.
     pub(crate) cached: Vec<u8>,
-    durable: Vec<u8>,
+    pub(crate) durable: Vec<u8>,
     /// Changes since `durable`, each with an ascending id.
     unsynced: VecDeque<(u64, Change)>,
 }

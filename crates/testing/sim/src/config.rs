@@ -47,7 +47,7 @@ pub struct ClusterConfig {
     pub eviction_grace_period: Duration,
     /// When hosts save running VMs without a request. Disabled by default.
     pub checkpoints: CheckpointPolicy,
-    /// Settings of each host's snapshot engine.
+    /// Settings of each host's snapshot engine. By default, evictions read back instead of pinning.
     pub engine: EngineConfig,
     /// When hosts activate a restored VM.
     pub restore_mode: RestoreMode,
@@ -106,7 +106,7 @@ impl Default for ClusterConfig {
             checkpoints: CheckpointPolicy::DISABLED,
             restore_mode: RestoreMode::Lazy,
             cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,
-            engine: EngineConfig::default(),
+            engine: EngineConfig { pins_packs: false, ..EngineConfig::default() },
             page_bytes: vm.page_bytes,
             vm_latencies: vm.latencies,
             guest_time_per_mib: vm.guest_time_per_mib,

@@ -245,7 +245,10 @@ impl Injector<'_> {
         let (image, vm_image) = image.unwrap_or_default();
         self.cluster.get_machine(node).disk().restore_image(image);
         match node {
-            Node::Host(number) => self.cluster.monitor().replace_vm_disk(number, vm_image, vm_loss),
+            Node::Host(number) => {
+                self.cluster.monitor().forget_pins(number);
+                self.cluster.monitor().replace_vm_disk(number, vm_image, vm_loss);
+            }
             _ => self.stale_replica.set(Some(node)),
         }
     }

@@ -211,6 +211,11 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
+    expect_swarm("r30_pin_is_not_synced", P2, "good_copy_not_saved", 2000),
+    expect_test("r30_drained_with_pins", "testing/sim/tests/orderings/pins.rs"),
+    expect_test("r30_pin_is_not_verified", "testing/sim/tests/orderings/pins.rs"),
+    expect_test("r30_restart_forgets_pins", "testing/sim/tests/orderings/pins.rs"),
+    expect_test("r30_scrub_ignores_damage", "testing/sim/tests/orderings/pins.rs"),
     expect_swarm("r29_writer_ignores_existing_segment", P1, "archive_not_replayable", 100),
     expect_swarm("r39_proof_ignores_disk", Invariant::Consensus, "log_diverged", 1000),
 ];

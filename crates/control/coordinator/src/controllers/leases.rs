@@ -128,6 +128,7 @@ impl LeaseController<'_> {
                         update,
                         store_id: self.gate.get_announced_store_id(state),
                         is_store_trusted: self.gate.is_store_trusted(state),
+                        is_draining: host.is_draining(),
                     },
                 ))
             };

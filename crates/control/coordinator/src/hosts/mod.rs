@@ -9,6 +9,7 @@ pub(crate) mod bindings;
 pub(crate) mod push;
 mod registration;
 mod requests;
+mod roots;
 mod stream;
 mod table;
 pub(crate) mod verification;

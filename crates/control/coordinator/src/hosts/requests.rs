@@ -74,6 +74,9 @@ pub(super) async fn answer_request(
             commit_for_host(node, &stream.identity, command).await?;
             HostReply::Committed
         }
+        HostRequest::FindRoots(writer) => {
+            HostReply::Roots(super::roots::find_roots(node, &writer).await?)
+        }
         HostRequest::FindDeletedSessions(sessions) => {
             HostReply::DeletedSessions(find_deleted_sessions(node, sessions)?)
         }

@@ -1,6 +1,7 @@
 //! Applying what the coordinators send: assignments, lease grants and commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
@@ -40,6 +41,12 @@ impl LinkHandler for Host {
         }
         if let Some(granted_at) = granted_at {
             self.extend_lease(&mut state, granted_at);
+        }
+    }
+
+    fn record_draining(&self, is_draining: bool) {
+        if self.is_draining.swap(is_draining, Ordering::Relaxed) != is_draining {
+            self.scrub_signal.notify_one();
         }
     }
 
@@ -92,6 +99,7 @@ impl LinkHandler for Host {
                 state.vms.get(&key).is_some_and(|slot| *slot.assigned_index.lock() > applied_index);
             if matches!(event, VmEvent::Destroyed { .. }) && !is_reassigned {
                 state.vms.remove(&key);
+                self.scrub_signal.notify_one();
                 self.link.update_vm(&key, VmReports::default());
             }
         }

@@ -26,6 +26,11 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
             "Snapshots between their capture and their record",
             upload_count as f64,
         ),
+        (
+            "pinned_bytes",
+            "Cached packs that are kept until the store's copies are read",
+            host.engine.get_pinned_bytes() as f64,
+        ),
         ("restores_in_flight", "VMs that are being restored", stats.restores_in_flight as f64),
         (
             "store_is_failing",
@@ -58,6 +63,16 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         ("store_retries", "Object store requests that failed and were retried", stats.retries),
         ("hedged_reads", "Object store reads that were sent a second time", stats.hedged_reads),
         ("cached_bytes", "Bytes that restores read from the cache", stats.cached_bytes),
+        (
+            "scrubbed_bytes",
+            "Bytes of pinned packs that were read intact from the store",
+            stats.scrubbed_bytes,
+        ),
+        (
+            "repaired_objects",
+            "Damaged objects that were stored again from the cache",
+            stats.repaired_objects,
+        ),
         ("invalid_reads", "Object store reads that failed verification", stats.invalid_reads),
         ("installed_bytes", "Uncompressed bytes that restores passed to VMs", stats.restored_bytes),
     ] {

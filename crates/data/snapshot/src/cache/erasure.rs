@@ -14,7 +14,7 @@ use crate::{SnapshotEngine, StallError};
 
 impl SnapshotEngine {
     /// Removes the cached objects of `session` that collection has deleted from the store. A pinned one
-    /// stays, because the store may have lost it instead.
+    /// is left to the scrub, because the store may have lost it instead.
     pub async fn remove_collected_cache_files(
         &self,
         session: &SessionId,
@@ -24,6 +24,7 @@ impl SnapshotEngine {
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
         let kept_names: BTreeSet<_> =
             lengths.keys().map(|key| format_cache_file_name(key)).collect();
+        cache.expedite_scrub(&prefix, |name| !kept_names.contains(name));
         cache.start_removal(&prefix, |name| !kept_names.contains(name));
         Ok(())
     }

@@ -9,6 +9,7 @@ use futures::future::Shared;
 use sandplane_lifecycle::SessionId;
 use sandplane_testpoint::record_coverage;
 
+use super::durable_pins::{DurablePin, FileVersion};
 use super::names::{format_session_prefix, parse_file_owner};
 
 /// Completes when a file leaves the index.
@@ -19,6 +20,8 @@ struct Entry {
     /// The file's length, which is at least the disk space that it occupies.
     length: u64,
     use_number: u64,
+    /// Differs after each write, and in each new entry of the same name.
+    change_number: u64,
     /// Created on demand. Dropping the sender completes the signal.
     eviction: Option<(oneshot::Sender<()>, EvictionSignal)>,
     /// The tokens of the [`CachePin`](super::CachePin)s that were taken on the file.
@@ -39,7 +42,12 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct Index {
     entries: BTreeMap<String, Entry>,
+    /// Omits the entries with a durable pin, which eviction would have to skip.
     names_by_use: BTreeMap<u64, String>,
+    durable_pins: BTreeMap<String, DurablePin>,
+    pinned_bytes: u64,
+    /// The number of writes in progress to each file that has any.
+    write_counts: BTreeMap<String, usize>,
     use_count: u64,
     total_bytes: u64,
 }
@@ -65,13 +73,72 @@ impl Index {
 
     /// Makes the file `name` the most recently used, with at least `min_length` bytes.
     pub(super) fn record_use(&mut self, name: &str, min_length: u64) {
-        let entry = self.entries.entry(name.to_owned()).or_default();
-        self.names_by_use.remove(&entry.use_number);
         self.use_count += 1;
+        let create_entry = || Entry { change_number: self.use_count, ..Entry::default() };
+        let entry = self.entries.entry(name.to_owned()).or_insert_with(create_entry);
+        self.names_by_use.remove(&entry.use_number);
         self.total_bytes += min_length.saturating_sub(entry.length);
         entry.length = entry.length.max(min_length);
         entry.use_number = self.use_count;
-        self.names_by_use.insert(self.use_count, name.to_owned());
+        if !self.durable_pins.contains_key(name) {
+            self.names_by_use.insert(self.use_count, name.to_owned());
+        }
+    }
+
+    pub(super) fn get_version(&self, name: &str) -> Option<FileVersion> {
+        let entry = self.entries.get(name).filter(|_| !self.write_counts.contains_key(name))?;
+        Some(FileVersion { length: entry.length, change_number: entry.change_number })
+    }
+
+    pub(super) fn begin_write(&mut self, name: &str) {
+        *self.write_counts.entry(name.to_owned()).or_default() += 1;
+    }
+
+    pub(super) fn end_write(&mut self, name: &str) {
+        match self.write_counts.get_mut(name) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = self.write_counts.remove(name),
+        }
+        self.use_count += 1;
+        if let Some(entry) = self.entries.get_mut(name) {
+            entry.change_number = self.use_count;
+        }
+    }
+
+    pub(super) fn get_pinned_bytes(&self) -> u64 {
+        self.pinned_bytes
+    }
+
+    pub(super) fn get_durable_pin(&self, name: &str) -> Option<&DurablePin> {
+        self.durable_pins.get(name)
+    }
+
+    pub(super) fn get_durable_pin_mut(&mut self, name: &str) -> Option<&mut DurablePin> {
+        self.durable_pins.get_mut(name)
+    }
+
+    pub(super) fn list_durable_pins_mut(
+        &mut self,
+    ) -> impl Iterator<Item = (&String, &mut DurablePin)> {
+        self.durable_pins.iter_mut()
+    }
+
+    /// Adds or renews the pin of the entry `name`, with a new number.
+    pub(super) fn insert_durable_pin(&mut self, name: &str, pin: DurablePin) {
+        self.pinned_bytes += pin.length;
+        self.use_count += 1;
+        let previous =
+            self.durable_pins.insert(name.to_owned(), DurablePin { number: self.use_count, ..pin });
+        self.pinned_bytes -= previous.map_or(0, |previous| previous.length);
+        self.record_use(name, 0);
+    }
+
+    /// Makes the entry `name` evictable again, in the order of its last use.
+    pub(super) fn remove_durable_pin(&mut self, name: &str) {
+        if let Some((pin, entry)) = self.durable_pins.remove(name).zip(self.entries.get(name)) {
+            self.pinned_bytes -= pin.length;
+            self.names_by_use.insert(entry.use_number, name.to_owned());
+        }
     }
 
     pub(super) fn watch_eviction(&mut self, name: &str) -> Option<EvictionSignal> {
@@ -92,10 +159,11 @@ impl Index {
     }
 
     pub(super) fn is_pinned(&self, name: &str) -> bool {
-        self.entries.get(name).is_some_and(Entry::is_pinned)
+        self.durable_pins.contains_key(name) || self.entries.get(name).is_some_and(Entry::is_pinned)
     }
 
     pub(super) fn remove_entry(&mut self, name: &str) {
+        self.remove_durable_pin(name);
         let Some(entry) = self.entries.remove(name) else { return };
         self.names_by_use.remove(&entry.use_number);
         self.total_bytes -= entry.length;

@@ -1,9 +1,10 @@
 //! A bounded on-disk copy of stored objects.
 //!
-//! Each object has one sparse file, in which any ranges may be present. No write is synced and
+//! Each object has one sparse file, in which any ranges may be present. Only a durable pin syncs it, and
 //! nothing records which ranges are valid: readers verify what they get, so a hole, a torn write
 //! and a damaged block are all just misses.
 
+mod durable_pins;
 mod erasure;
 mod index;
 mod names;
@@ -23,6 +24,8 @@ use parking_lot::Mutex;
 use sandplane_runtime::{Disk, File, Runtime};
 use tokio::sync::Semaphore;
 
+pub use self::durable_pins::DurablePin;
+pub(crate) use self::durable_pins::{FileVersion, PinState};
 pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
 pub use self::names::format_cache_file_name;
@@ -50,6 +53,8 @@ pub struct ObjectCache {
     space_check: tokio::sync::Mutex<()>,
     /// The size that the free space allowed at its last measurement.
     space_limit_bytes: AtomicU64,
+    /// The scrub releases pins down to this, after a VM has run out of space.
+    pinned_limit_bytes: AtomicU64,
     /// Total length of the unfinished writes for which space has been reserved.
     started_write_bytes: AtomicU64,
     /// Sum of the [`SpaceClaim`]s.
@@ -84,6 +89,7 @@ impl ObjectCache {
             bulk_disk_slots: PrioritySemaphore::new(MAX_BULK_DISK_OPERATIONS),
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),
+            pinned_limit_bytes: AtomicU64::new(u64::MAX),
             started_write_bytes: AtomicU64::new(0),
             claimed_bytes: AtomicU64::new(0),
             has_orphaned_files: AtomicBool::new(false),
@@ -100,17 +106,26 @@ impl ObjectCache {
     async fn load_index(&self) -> io::Result<()> {
         let names = self.list_files().await?;
         let measure_file = |name: String| async move {
-            let length = async { self.disk.open(&name).await?.get_length().await }.await;
-            (name, length.unwrap_or(0))
+            let measurement = async {
+                let file = self.disk.open(&name).await?;
+                let length = file.get_length().await?;
+                io::Result::Ok((length, self.read_durable_pin(&name, &*file, length).await?))
+            };
+            let (length, pin) = measurement.await.unwrap_or_default();
+            (name, length, pin)
         };
         let files: Vec<_> = stream::iter(names.clone())
             .map(measure_file)
             .buffered(SCAN_CONCURRENCY)
             .collect()
             .await;
-        for (name, length) in files {
+        for (name, length, pin) in files {
             if length > 0 && parse_file_owner(&name).is_some() {
-                self.index.lock().record_use(&name, length);
+                let mut index = self.index.lock();
+                index.record_use(&name, pin.as_ref().map_or(length, |pin| pin.length));
+                if let Some(pin) = pin {
+                    index.insert_durable_pin(&name, pin);
+                }
             }
         }
         self.remove_files(names).await;
@@ -120,6 +135,10 @@ impl ObjectCache {
     /// See [`Disk::is_congested`].
     pub(crate) fn is_disk_congested(&self) -> bool {
         self.disk.is_congested()
+    }
+
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.capacity_bytes > 0
     }
 
     /// Returns the sum of the lengths of the cached files.

@@ -50,6 +50,7 @@ impl SnapshotEngine {
     pub async fn reclaim_disk_space(&self) {
         let Some(cache) = &self.shared.cache else { return };
         let limit_bytes = (cache.get_used_bytes() / 2).saturating_sub(MIN_RECLAIMED_BYTES);
+        cache.request_pinned_space();
         // Files that another task has evicted are removed before this lock is free.
         let _guard = cache.space_check.lock().await;
         let names = cache.index.lock().evict_entries(limit_bytes);

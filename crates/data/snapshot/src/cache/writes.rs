@@ -8,10 +8,28 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{MAX_PENDING_WRITE_BYTES, ObjectCache, format_cache_file_name};
+use super::index::Index;
+use super::{MAX_PENDING_WRITE_BYTES, ObjectCache, PinState, format_cache_file_name};
 use crate::io::IoClass;
 
+/// Keeps a file from being pinned while it is written.
+pub(super) struct WriteGuard<'a> {
+    cache: &'a ObjectCache,
+    name: &'a str,
+}
+
+impl Drop for WriteGuard<'_> {
+    fn drop(&mut self) {
+        self.cache.index.lock().end_write(self.name);
+    }
+}
+
 impl ObjectCache {
+    pub(super) fn begin_write<'a>(&'a self, index: &mut Index, name: &'a str) -> WriteGuard<'a> {
+        index.begin_write(name);
+        WriteGuard { cache: self, name }
+    }
+
     /// Writes `data` at `offset` of the object `key`, in the background.
     pub(crate) fn write_range(self: &Arc<Self>, key: &str, offset: u64, data: Bytes) {
         if let Ok(permit) = self.pending_writes.clone().try_acquire_many_owned(data.len() as u32) {
@@ -66,6 +84,14 @@ impl ObjectCache {
         let end = offset + data.len() as u64;
         let is_indexed = || self.index.lock().contains_file(name, end);
         let _slot = self.bulk_disk_slots.acquire(IoClass::Session, 1).await;
+        let _write = {
+            let mut index = self.index.lock();
+            // The file is whole, and `data` can have unverified frames between the needed ones.
+            if let Some(pin) = index.get_durable_pin(name) {
+                return Ok(pin.state != PinState::Unreliable);
+            }
+            self.begin_write(&mut index, name)
+        };
         // A pinned file is not evicted to make room for its own write.
         let is_pinned = self.index.lock().is_pinned(name);
         if is_pinned && self.get_used_bytes() > self.get_capacity_bytes() {

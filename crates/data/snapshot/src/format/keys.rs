@@ -191,6 +191,15 @@ impl KeySpace {
         format!("{}{}.pack", self.format_writer_prefix(writer), hex::encode(id))
     }
 
+    /// Returns the writer of the pack or manifest `key` of this cluster. A template's lacks its platform.
+    pub(crate) fn parse_origin(&self, key: &str) -> Option<SnapshotOrigin> {
+        if let Some(SessionKey { session, writer, .. }) = self.parse_session_key(key) {
+            return Some(SnapshotOrigin::Session { session, id: writer });
+        }
+        let (name, upload_id) = self.parse_template_key(key)?;
+        Some(SnapshotOrigin::Template { name, upload_id, platform: None })
+    }
+
     /// Returns `None` unless `key` is that of a pack or manifest of one of this cluster's sessions.
     pub(crate) fn parse_session_key(&self, key: &str) -> Option<SessionKey> {
         let session = key.split('/').nth(3)?.parse().ok()?;

@@ -304,6 +304,33 @@ impl Pack {
         Ok(output.into())
     }
 
+    /// Returns the parts of `range` whose index or frames are damaged or missing in `data`, which begins
+    /// where `range` does. `range` must not split the index or a frame.
+    pub(crate) fn find_invalid_ranges(&self, range: Range<u64>, data: &[u8]) -> Vec<Range<u64>> {
+        let (mut ranges, mut start) = (Vec::<Range<u64>>::new(), 0);
+        let frames = self.layout.frame_lengths.iter().enumerate();
+        let frames = frames.map(|(frame_number, length)| (Some(frame_number), *length));
+        for (frame_number, length) in std::iter::once((None, self.index_length)).chain(frames) {
+            let part = start..start + u64::from(length);
+            start = part.end;
+            if !range.contains(&part.start) {
+                continue;
+            }
+            let bytes =
+                data.get((part.start - range.start) as usize..(part.end - range.start) as usize);
+            let is_valid = bytes.is_some_and(|bytes| match frame_number {
+                Some(frame_number) => self.verify_frame(frame_number, bytes).is_ok(),
+                None => hash_bytes(bytes) == self.id,
+            });
+            match ranges.last_mut() {
+                _ if is_valid => {}
+                Some(last) if last.end == part.start => last.end = part.end,
+                _ => ranges.push(part),
+            }
+        }
+        ranges
+    }
+
     /// Removes frame `frame_number` from the start of `data`.
     fn take_frame<'a>(
         &self,

@@ -47,6 +47,12 @@ impl TestCluster {
         .await
     }
 
+    /// Starts a cluster whose hosts read back, and repair no object from their caches.
+    pub(crate) async fn start_without_repairs() -> Self {
+        Self::start_with(|options| options.host_settings.extend(toml::toml! { read_back = true }))
+            .await
+    }
+
     /// Starts a cluster on the nodes' data in `directory`.
     pub(crate) async fn start_in(
         directory: TempDir,

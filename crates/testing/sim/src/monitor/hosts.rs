@@ -125,6 +125,7 @@ impl Monitor {
             return Ok(());
         };
         record_coverage("host_drained");
+        self.check_drained_pins(state, number)?;
         for process in self.get_vm_machine(number).get_vms() {
             let key = process.key();
             let truth = state.sessions.get(&key.session).filter(|_| !is_foreign(key));

@@ -14,6 +14,7 @@ mod leases;
 mod network;
 mod objects;
 mod paging;
+mod pins;
 mod preloaded;
 mod recovery;
 mod releases;
@@ -84,6 +85,7 @@ pub(crate) struct Monitor {
     world: World,
     store: SimStore,
     vm_machines: Vec<VmMachine>,
+    host_disks: Vec<sandplane_runtime_sim::SimDisk>,
     page_bytes: u32,
     idle_timeout: Duration,
     has_bounded_drift: bool,
@@ -116,6 +118,8 @@ pub(crate) struct MonitorState {
     expiry_deadline: Duration,
     pub(crate) settling_time: Option<Duration>,
     damage: integrity::DamageLog,
+    /// The machine and key of each repair in flight.
+    repair_puts: Vec<(String, String)>,
     /// The drain or undrain that each host has applied last.
     drain_requests: BTreeMap<HostId, hosts::DrainRequest>,
     archived_states: waits::ArchivedStates,
@@ -184,6 +188,7 @@ impl Monitor {
                 world: world.clone(),
                 store: store.clone(),
                 vm_machines: (1..).zip(vm_processes).map(create_vm_machine).collect(),
+                host_disks: vm_processes.iter().map(|process| process.machine().disk()).collect(),
                 page_bytes: config.page_bytes,
                 idle_timeout: config.timeouts.idle_timeout,
                 has_bounded_drift: config.has_bounded_drift(),

@@ -40,6 +40,15 @@ impl Monitor {
             state.damage.set_damage(key, None, self.world.now());
         }
         let mut truth = session.and_then(|id| state.sessions.get_mut(id));
+        // A PUT for a capture that was already saved is a repair from a cache, and no VM's upload.
+        let put = (machine.name().to_owned(), key.to_owned());
+        let is_saved =
+            || truth.as_ref().is_some_and(|truth| parse_writer(key) <= truth.get_saved_id());
+        match (event, state.repair_puts.iter().position(|repair| *repair == put)) {
+            (StoreEvent::PutStarted, _) if is_saved() => return state.repair_puts.push(put),
+            (StoreEvent::PutEnded, Some(index)) => return drop(state.repair_puts.remove(index)),
+            _ => {}
+        }
         let writer =
             truth.as_mut().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get_mut(id));
         match (event, writer) {

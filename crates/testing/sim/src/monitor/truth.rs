@@ -95,6 +95,7 @@ impl VmTruth {
 
 #[derive(Default)]
 pub(crate) struct SessionTruth {
+    pub(crate) required_pins: super::pins::RequiredPins,
     /// Every VM that exists, and the most recently activated one.
     pub(crate) vms: BTreeMap<VmId, VmTruth>,
     pub(crate) activated_id: Option<VmId>,

@@ -27,6 +27,8 @@ const UPGRADE_STREAM: u64 = 28_000;
 const FAMILY_STREAM: u64 = 35_000;
 /// The stream of random numbers for capacity pressure.
 const PRESSURE_STREAM: u64 = 37_000;
+/// The stream of random numbers for the settings of pins.
+const PIN_STREAM: u64 = 30_000;
 /// Clock rate error in the runs that break the drift bound.
 const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
 
@@ -58,6 +60,7 @@ impl Plan {
         let dead_host_count =
             if rng.random_bool(0.2) { rng.random_range(0..host_count) } else { 0 };
         let mut cluster = generate_cluster(rng, host_count);
+        generate_pin_settings(seed, &mut cluster);
         cluster.outdated_nodes = generate_outdated_nodes(seed, &cluster);
         let load = generate_load(rng, seed, cluster.timeouts.idle_timeout);
         // The surviving hosts have room for every session, and for one rollback.
@@ -182,6 +185,16 @@ fn draw_family(seed: u64) -> bool {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(FAMILY_STREAM);
     rng.random_bool(0.25)
+}
+
+/// Draws from its own stream, so that the other settings of `seed` do not depend on it.
+fn generate_pin_settings(seed: u64, config: &mut ClusterConfig) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(PIN_STREAM);
+    config.engine.pins_packs = rng.random_bool(0.7);
+    if rng.random() {
+        config.engine.max_pin_age = rng.draw_millis(500..=30_000);
+    }
 }
 
 fn generate_tuning(rng: &mut ChaCha8Rng) -> Tuning {

@@ -9,16 +9,25 @@ use sandplane_protocol::api::{CreateSession, ResumeSession, Template};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_runtime_sim::MessageAction;
 use sandplane_runtime_sim::ObjectDamage;
-use sandplane_sim::Node;
 use sandplane_sim::host_messages::decode_host_message;
+use sandplane_sim::{ClusterConfig, Node};
 use sandplane_snapshot::UploadRequest;
 use sandplane_vm::Geometry;
 use sandplane_vm_sim::SimVm;
 use sandplane_workload::{Entropy, Extent, Fill, GeneratedCapture};
 
-use crate::script::{FIRST_HOST, Script, create_config, run_script, run_script_with_bug};
+use crate::script::{FIRST_HOST, Script, create_config, run_script_with_bug};
 
 const TEMPLATE_BYTES: u64 = 16 * 4096;
+
+/// Runs `steps` with evictions that read back, and with evictions that pin.
+fn run_script(config: &ClusterConfig, expected_order: &[&str], steps: impl AsyncFn(&Script)) {
+    for pins_packs in [false, true] {
+        let mut config = config.clone();
+        config.engine.pins_packs = pins_packs;
+        run_script_with_bug(&config, None, expected_order, &steps);
+    }
+}
 
 async fn register_template(script: &Script, memory_bytes: u64) -> Template {
     let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());

@@ -3,6 +3,7 @@
 pub(crate) mod confirmation;
 mod queue;
 mod rechecks;
+mod repair;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -23,6 +24,7 @@ use tokio::sync::Mutex;
 
 use self::confirmation::{PeerReader, delegate_read, is_intact_on_peer, is_restorable};
 use self::queue::VerificationQueue;
+use self::repair::read_with_repairs;
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
 
@@ -203,8 +205,9 @@ impl<'a> Verifier<'a> {
                 Err(error) => Err(error),
             }
         } else if is_retry && may_reject_unreadable {
-            let read = engine.verify_readable(&saved.snapshot);
-            let result = self.confirm_read(&saved.snapshot, read).await;
+            let read =
+                || self.confirm_read(&saved.snapshot, engine.verify_readable(&saved.snapshot));
+            let result = read_with_repairs(self.cluster, read).await;
             if let Some(template) = template {
                 // This only reports a damaged template. `result` covers the pages that the snapshot needs.
                 self.read_template(&self.engine, template, examined_index).await.ok();
@@ -259,7 +262,8 @@ impl<'a> Verifier<'a> {
             return result;
         }
         // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
-        self.confirm_read(snapshot, engine.verify(snapshot)).await
+        read_with_repairs(self.cluster, || self.confirm_read(snapshot, engine.verify(snapshot)))
+            .await
     }
 
     /// Returns the result of `own_read`, unless a peer reads `snapshot` intact.
@@ -296,7 +300,8 @@ impl<'a> Verifier<'a> {
             return Ok(());
         }
         let applied_index = self.cluster.replica.get_status().applied_index;
-        let result = engine.verify_objects(&template.snapshot).await;
+        let result =
+            read_with_repairs(self.cluster, || engine.verify_objects(&template.snapshot)).await;
         let is_reported = self.cluster.read(|state| state.is_template_damaged(&template.name));
         match result {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),

@@ -12,6 +12,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Verifier;
 use super::confirmation::{delegate_read, is_restorable};
+use super::repair::read_with_repairs;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay between two reads of a dead session doubles from this to `sweep_interval`.
@@ -106,7 +107,9 @@ impl Verifier<'_> {
         } else if saved.snapshot.manifest.is_truncated() {
             is_restorable(&self.engine.reread_manifest(&saved.snapshot).await.map(drop))
         } else {
-            is_restorable(&self.engine.verify(&saved.snapshot).await)
+            is_restorable(
+                &read_with_repairs(self.cluster, || self.engine.verify(&saved.snapshot)).await,
+            )
         };
         let Some(is_restorable) = result else { return false };
         if is_restorable != saved.is_corrupt() {

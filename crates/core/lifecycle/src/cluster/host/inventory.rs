@@ -32,12 +32,26 @@ pub struct VmInventory {
     /// Whether the machine is shutting down, which drains the host until its next incarnation.
     #[tag(6)]
     pub is_shutting_down: bool,
+    /// Whether its cache can have durable pins, and repairs the store's objects on request (R30).
+    #[tag(7)]
+    pub keeps_pins: bool,
+    /// The latest applied index at which it had no pin, and no VM that could add one.
+    #[tag(8)]
+    pub unpinned_index: Option<LogIndex>,
 }
 
 impl Host {
     /// Returns the current incarnation's latest inventory.
     pub fn get_inventory(&self) -> Option<VmInventory> {
         self.inventory
+    }
+
+    /// Returns whether its cache may hold the only intact copy of a saved page. A pin follows an
+    /// assignment, so no report of a new pin has to precede the end of its eviction.
+    pub fn may_have_pins(&self) -> bool {
+        self.get_inventory().is_some_and(|inventory| {
+            inventory.keeps_pins && inventory.unpinned_index < Some(self.assignment_index)
+        })
     }
 
     /// Returns whether its next incarnation is expected to find a VM without an assignment.

@@ -269,15 +269,20 @@ impl Host {
         self.leases.iter().map(|(incarnation, lease)| (*incarnation, lease))
     }
 
+    /// Returns whether it drains and has no VM left. Its disk is needed until it is `drained`.
+    pub fn is_safe_to_reboot(&self) -> bool {
+        self.lease().state == LeaseState::Live
+            && self.is_draining()
+            && self.has_only_assigned_vms()
+            && self.list_present_vms().next().is_none()
+            && self.recovery.deferred_retirement_count == 0
+    }
+
     /// Returns its state.
     pub fn state(&self) -> HostState {
         match self.lease().state {
             LeaseState::Live if !self.is_draining() => HostState::Ready,
-            LeaseState::Live
-                if self.has_only_assigned_vms()
-                    && self.list_present_vms().next().is_none()
-                    && self.recovery.deferred_retirement_count == 0 =>
-            {
+            LeaseState::Live if self.is_safe_to_reboot() && !self.may_have_pins() => {
                 HostState::Drained
             }
             LeaseState::Live => HostState::Draining,

@@ -144,13 +144,15 @@ fn select_replica(link: &CoordinatorLink, unanswered_index: Option<usize>) -> us
 
 /// Applies the reply to a heartbeat that was sent at `sent_at`, and returns whether it is a grant.
 fn apply_reply(link: &CoordinatorLink, reply: HeartbeatReply, sent_at: Instant) -> bool {
-    let HeartbeatReply { is_granted, timeouts, update, store_id, is_store_trusted } = reply;
+    let HeartbeatReply { is_granted, timeouts, update, store_id, is_store_trusted, is_draining } =
+        reply;
     store_id.inspect(|&id| {
         link.notify_handler(|handler| handler.record_store_id(id, is_store_trusted))
     });
     let grant_index = update.index;
     let Some(progress) = link.apply_update(update) else { return false };
     link.state.lock().timeouts = timeouts;
+    link.notify_handler(|handler| handler.record_draining(is_draining));
     let is_granted = progress.applied_index >= grant_index && is_granted;
     let counts_from_reply = is_bug_planted("r10_lease_counts_from_reply");
     let granted_at =

@@ -35,6 +35,17 @@ impl CoordinatorLink {
         }
     }
 
+    /// Announces that the host keeps pins, and sets [`VmInventory::unpinned_index`].
+    pub(crate) fn set_pin_status(&self, unpinned_index: Option<LogIndex>) {
+        let inventory = &mut self.state.lock().inventory;
+        let previous = *inventory;
+        (inventory.keeps_pins, inventory.unpinned_index) = (true, unpinned_index);
+        if inventory.sequence > 0 && *inventory != previous {
+            inventory.sequence += 1;
+            self.inventory_signal.notify_one();
+        }
+    }
+
     /// Asks the coordinators to drain this incarnation, with the next inventory.
     pub(crate) fn announce_shutdown(&self) {
         let inventory = &mut self.state.lock().inventory;

@@ -24,8 +24,8 @@ use futures::future::select_ok;
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
-    AssignmentUpdate, Epoch, HostFaults, Instant, LogIndex, LogStatus, SessionId, StoreId, Term,
-    Timeouts, VmId, VmInventory, VmReport,
+    AssignmentUpdate, Epoch, HostFaults, Instant, LogIndex, LogStatus, SessionId, SnapshotOrigin,
+    SnapshotRef, StoreId, Term, Timeouts, VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
     DeletedSessions, HostMessage, HostProgress, HostReply, HostRequest, PING_INTERVAL_FACTOR,
@@ -64,6 +64,8 @@ pub trait LinkHandler: Send + Sync {
     /// A heartbeat was answered with the cluster's `timeouts`. With `granted_at`, the lease extends
     /// from that time, and the assignments up to the grant have been applied.
     fn record_heartbeat_reply(&self, timeouts: Timeouts, granted_at: Option<Instant>);
+    /// A heartbeat was answered with the host's drain setting.
+    fn record_draining(&self, _is_draining: bool) {}
     /// A heartbeat was answered with the id of the cluster's store.
     fn record_store_id(&self, _id: sandplane_lifecycle::StoreId, _is_trusted: bool) {}
     /// Returns the host's store, once the host has found a marker in it.
@@ -246,6 +248,19 @@ impl CoordinatorLink {
         let index = index % self.urls.len();
         match self.call_replica(index, HostRequest::FindDeletedSessions(sessions), timeout).await? {
             HostReply::DeletedSessions(sessions) => Ok(sessions),
+            reply => Err(reject_reply(&reply)),
+        }
+    }
+
+    /// Asks the current replica which snapshots may need the objects of `writer`.
+    pub(crate) async fn find_roots(
+        self: &Arc<Self>,
+        writer: SnapshotOrigin,
+        timeout: Duration,
+    ) -> Result<Option<Vec<SnapshotRef>>, RequestFailure> {
+        let index = self.state.lock().current_index;
+        match self.call_replica(index, HostRequest::FindRoots(writer), timeout).await? {
+            HostReply::Roots(roots) => Ok(roots),
             reply => Err(reject_reply(&reply)),
         }
     }

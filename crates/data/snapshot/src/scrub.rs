@@ -1,0 +1,199 @@
+//! Reading the store's copies of pinned packs, and storing damaged objects again from the cache (R30).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_runtime::{CpuWork, StoreError};
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use crate::format::keys::parse_object_name;
+use crate::format::pack::{decode_index, verify_pack};
+use crate::format::{Hash, hash_bytes};
+use crate::io::IoClass;
+use crate::store::requests::Operation;
+use crate::{DurablePin, SnapshotEngine};
+
+/// An object whose reads have failed this often while the store answered is stored again.
+const MAX_FAILED_READS: u32 = 3;
+
+/// The snapshots that keep the objects of one session or template. `None`: any object may be needed.
+pub type ObjectRoots = Option<Vec<SnapshotRef>>;
+
+/// Why a pin stays, or an object is not repaired.
+#[derive(Debug, thiserror::Error)]
+pub enum RepairError {
+    /// A request has failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The store is not the cluster's.
+    #[error("{}", crate::marker::MISSING_MARKER)]
+    MarkerMissing,
+    /// No coordinator has said whether the object is needed.
+    #[error("cannot ask a coordinator whether the object is needed")]
+    RootsUnknown,
+    /// The object is not cached, or its file cannot be read.
+    #[error("cannot read the cached copy")]
+    CopyUnreadable,
+    /// The cached copy is incomplete or damaged.
+    #[error("the cached copy is incomplete or damaged")]
+    CopyInvalid,
+    /// A read after the repair has failed its verification.
+    #[error("the object still reads as damaged after it was stored again")]
+    StillDamaged,
+}
+
+/// Returns the object at the start of `data`, if it matches the hash `id` of its key.
+fn extract_intact_object(id: Hash, is_pack: bool, data: Bytes) -> Option<Bytes> {
+    if !is_pack {
+        return (hash_bytes(&data) == id).then_some(data);
+    }
+    let length = decode_index(id, &data).ok()?.0.length() as usize;
+    let data = data.slice(..length.min(data.len()));
+    verify_pack(id, &data).is_ok().then_some(data)
+}
+
+impl SnapshotEngine {
+    /// Returns whether this engine has durable pins, or can create them.
+    pub fn may_keep_pins(&self) -> bool {
+        self.shared.cache.as_ref().is_some_and(|cache| {
+            cache.get_pinned_bytes() > 0 || self.shared.config.pins_packs && cache.is_enabled()
+        })
+    }
+
+    /// Returns the total length of the durably pinned packs.
+    pub fn get_pinned_bytes(&self) -> u64 {
+        self.shared.cache.as_ref().map_or(0, |cache| cache.get_pinned_bytes())
+    }
+
+    /// Returns up to `max_count` of the pins that need a scrub now. In a drain, all do.
+    pub fn list_due_pins(&self, is_draining: bool, max_count: usize) -> Vec<DurablePin> {
+        let (cache, config) = (self.shared.cache.as_ref(), &self.shared.config);
+        let max_age =
+            if is_draining || !config.pins_packs { Duration::ZERO } else { config.max_pin_age };
+        cache.map(|cache| cache.list_due_pins(max_age, max_count)).unwrap_or_default()
+    }
+
+    /// Releases `pin` if the store's copy is intact, can be repaired, or is not needed. Otherwise the pin is
+    /// due again after a delay. `find_roots` is called only for a damaged copy, with the pack's writer.
+    pub async fn scrub_pin<F: Future<Output = Result<ObjectRoots, RepairError>>>(
+        &self,
+        pin: &DurablePin,
+        is_urgent: bool,
+        find_roots: impl FnOnce(SnapshotOrigin) -> F,
+    ) -> Result<(), RepairError> {
+        let Some(cache) = &self.shared.cache else { return Ok(()) };
+        let mut operation = Operation::new(&self.shared);
+        operation.class = IoClass::Template;
+        if is_urgent {
+            operation.promotion.set();
+        }
+        match self.check_or_repair(&operation, pin, find_roots).await {
+            Ok(is_needed) => cache.release_pin(pin, is_needed).await,
+            Err(RepairError::CopyInvalid) => {
+                tracing::error!(key = pin.key, "a pack is damaged in the store and in the cache");
+                cache.release_pin(pin, true).await;
+            }
+            Err(error) => {
+                cache.record_scrub_failure(&pin.key);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `true` once the store has the pack intact, and `false` if nothing needs it.
+    async fn check_or_repair<F: Future<Output = Result<ObjectRoots, RepairError>>>(
+        &self,
+        operation: &Operation<'_>,
+        pin: &DurablePin,
+        find_roots: impl FnOnce(SnapshotOrigin) -> F,
+    ) -> Result<bool, RepairError> {
+        let Some(writer) = self.shared.keys.parse_origin(&pin.key) else { return Ok(false) };
+        let result = operation.is_stored_intact(&pin.key, pin.length).await;
+        operation.require_cluster_store().await?;
+        match result {
+            Ok(true) => {
+                record_coverage("pinned_pack_scrubbed");
+                self.shared.stats.lock().scrubbed_bytes += pin.length;
+                return Ok(true);
+            }
+            Ok(false) if is_bug_planted("r30_scrub_ignores_damage") => return Ok(true),
+            Err(error) if pin.failure_count < MAX_FAILED_READS => return Err(error.into()),
+            _ => {}
+        }
+        if !self.may_be_referenced(&pin.key, find_roots(writer).await?).await {
+            record_coverage("unneeded_pin_released");
+            return Ok(false);
+        }
+        operation.store_cached_object(&pin.key).await.map(|()| true)
+    }
+
+    async fn may_be_referenced(&self, key: &str, roots: ObjectRoots) -> bool {
+        let Some(roots) = roots else { return true };
+        for root in &roots {
+            if self.read_references(root).await.ok().is_none_or(|keys| keys.contains(key)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Stores the pack or manifest `key` again from the cache, for a caller that has found it damaged and
+    /// needs it. The owner's other pins become due, because damage seldom affects only one object.
+    pub async fn repair_object(&self, key: &str) -> Result<(), RepairError> {
+        let cache =
+            self.shared.cache.as_ref().filter(|_| self.shared.keys.parse_origin(key).is_some());
+        cache.ok_or(RepairError::CopyUnreadable)?.expedite_scrub(key, |_| true);
+        let mut operation = Operation::new(&self.shared);
+        operation.class = IoClass::Upload;
+        operation.store_cached_object(key).await
+    }
+}
+
+impl Operation<'_> {
+    async fn require_cluster_store(&self) -> Result<(), RepairError> {
+        self.probe_marker().await?.then_some(()).ok_or(RepairError::MarkerMissing)
+    }
+
+    async fn verify_object(&self, key: &str, data: Bytes) -> Option<Bytes> {
+        let (id, extension) = parse_object_name(key)?;
+        let (is_pack, work) = (extension == "pack", CpuWork::Serialize(data.len() as u64));
+        self.compute(work, move || extract_intact_object(id, is_pack, data)).await
+    }
+
+    /// Reads the object `key` of `length` bytes once. A wrong `false` only causes a needless repair.
+    async fn is_stored_intact(&self, key: &str, length: u64) -> Result<bool, StoreError> {
+        let slot = self.acquire_bulk_slot(&(0..length)).await;
+        let _reservation = self.reserve_read_buffer(length).await;
+        let result = self.get_range(key, 0..length).await;
+        drop(slot);
+        match result {
+            Ok(data) => Ok(self.verify_object(key, data).await.is_some()),
+            Err(StoreError::NotFound | StoreError::InvalidRange) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn store_cached_object(&self, key: &str) -> Result<(), RepairError> {
+        let cache = self.engine.cache.as_ref().ok_or(RepairError::CopyUnreadable)?;
+        let file_length = cache.get_file_version(key).ok_or(RepairError::CopyUnreadable)?.length;
+        let length = {
+            let _reservation = self.reserve_read_buffer(file_length).await;
+            let data = cache.read_range(self.class, key, 0..file_length).await;
+            let data = self.verify_object(key, data.ok_or(RepairError::CopyUnreadable)?).await;
+            let data = data.ok_or(RepairError::CopyInvalid)?;
+            self.require_cluster_store().await?;
+            let length = data.len() as u64;
+            self.put(key, data).await?;
+            length
+        };
+        if !self.is_stored_intact(key, length).await? {
+            return Err(RepairError::StillDamaged);
+        }
+        record_coverage("object_repaired_from_cache");
+        self.engine.stats.lock().repaired_objects += 1;
+        tracing::warn!(key, "a damaged object was stored again from the cache");
+        Ok(())
+    }
+}

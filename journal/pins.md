@@ -1,0 +1,53 @@
+# Pinning inherited packs
+
+## Problem
+
+The [read-back](read-back.md) downloads all that a VM holds at each eviction, and protects nothing afterwards. It cut the short wave
+on real processes from 435 evictions (p99 5 s) to 115 (p99 20 to 29 s). The host's cache already has most of those bytes.
+
+## Decisions
+
+These options were compared by reasoning, not by measurement.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is pinned | Whole packs. A few missing ranges are downloaded first. | Single frames. A partly cached pack cannot be rebuilt, so its repair needs a new snapshot without a VM. Storing it with holes under its own key would let a host with corrupt reads destroy an intact object. |
+| Where a pin is recorded | In a trailer of the cache file | A record for each session: a second sync, and records that outlive erased files |
+| Writes to a pinned file | Skipped | Allowed: a verified read can carry unverified frames between the needed ones |
+| A template's pack that is already pinned | Renewed without a read | Verified again: up to the whole template from disk at each eviction |
+| A pack that the scrub finds missing | The host asks for the owner's roots, by a linearizable read | Storing it again at once, which revives collected data; releasing it, which loses a deleted object |
+| When a host is `drained` | It reports the applied index at which it had no pin and no VM | A flag `has_pins`, whose commit would have to precede the end of each eviction |
+| Who repairs before a verdict | Every live host that keeps pins is asked for the one key | Tracking caches in the log |
+
+## Gain
+
+`sandplane sim --scenario NAME --reduced --seed 0`. Simulated, one seed each. The two columns are from commits about an hour apart,
+between which placement also changed. The simulator charges almost no time for the cache's disk, so verifying and syncing cost too little here.
+
+| Scenario | Measure | Read-back | Pins |
+|---|---|---|---|
+| `idle-wave` | Downloaded GB, restores included | 871 | 183 |
+| | Eviction p99 in the wave, s | 116 | 10.3 |
+| | Cold resume p50 and p99, s | 0.210, 0.321 | 0.149, 0.325 |
+| `fleet-roll` | Downloaded GB | 721 | 570 |
+| | Eviction p99 in the wave, s | 182 | 87 |
+| | Cold resume p50 and p99, s | 0.180, 0.280 | 0.200, 0.396 |
+
+Before any read-back, `idle-wave` downloaded 107 GB and `fleet-roll` 312 GB. Protection thus costs about 76 GB instead of 764 in the first,
+and 258 instead of 409 in the second, where each drained host scrubs all of its pins. The eviction bounds of 7 and 23 s are still missed,
+and keep their `known_max`; the cause was not traced. Nothing was measured on real processes.
+
+## What the simulator found
+
+- A deleted session whose forks live kept its collected packs in the cache, because its purge skips pins (`cached_data_leaked`, 6 of 300 seeds).
+  The purge now makes their scrub due.
+- The monitor took a repair for an upload of the VM that wrote the pack (`destroyed_during_upload`).
+
+## Not built
+
+- Ending a pin because a later eviction on another host has pinned the same pack. Until then a session that moves leaves pins that
+  the scrub reads once the cache is half full or after 6 hours, so a long run saves fewer bytes than these short ones. The plan: the report
+  of a final snapshot says whether its VM held every page of the session, and the purge's reply names that VM.
+- One scrub of a template for the whole cluster. Each host reads the template packs that it has pinned.
+- A roll that keeps the disks and so waits only for `Host::is_safe_to_reboot`. `fleet roll` waits for `drained`.
+- A pin's age starts again with each agent.
