@@ -42,6 +42,10 @@ and keep their `known_max`; the cause was not traced. Nothing was measured on re
 - A deleted session whose forks live kept its collected packs in the cache, because its purge skips pins (`cached_data_leaked`, 6 of 300 seeds).
   The purge now makes their scrub due.
 - The monitor took a repair for an upload of the VM that wrote the pack (`destroyed_during_upload`).
+- `r30_pin_is_not_synced` fails seeds 119 and 278 of the first 315. Only 2 of 320 seeds leave a damaged pack to a pin, so the scripted
+  orderings carry most of the evidence; a fault sequence that damages packs just before an eviction would raise that share.
+- 16 of the 17 reduced scenarios pass. In `hosts-return-empty` the evictions end after 104 s, below the minimum of 110 s that keeps its
+  hosts off until their erasure. It had no rollback and no miss. Its timeline needs moving, as it did for the read-back.
 
 ## Not built
 
