@@ -28,7 +28,7 @@ pub(crate) async fn run_scrub(host: Arc<Host>) {
         if pins.is_empty() {
             host.runtime.timeout(POLL_INTERVAL, host.scrub_signal.notified()).await.ok();
         }
-        let scrubs = pins.into_iter().map(|pin| scrub_pin(&host, pin, is_urgent));
+        let scrubs = pins.into_iter().map(|pin| scrub_pin(&host, pin));
         let mut results = stream::iter(scrubs).buffer_unordered(concurrency).boxed();
         let mut failure_count = 0;
         // A failing store gets one round of requests in each interval.
@@ -60,8 +60,8 @@ pub(crate) fn update_pin_status(host: &Host) -> bool {
     is_empty
 }
 
-async fn scrub_pin(host: &Host, pin: DurablePin, is_urgent: bool) -> Result<(), RepairError> {
-    host.engine.scrub_pin(&pin, is_urgent, |writer| find_roots(host, writer).boxed()).await
+async fn scrub_pin(host: &Host, pin: DurablePin) -> Result<(), RepairError> {
+    host.engine.scrub_pin(&pin, |writer| find_roots(host, writer).boxed()).await
 }
 
 async fn find_roots(host: &Host, writer: SnapshotOrigin) -> Result<ObjectRoots, RepairError> {

@@ -79,15 +79,12 @@ impl SnapshotEngine {
     pub async fn scrub_pin<F: Future<Output = Result<ObjectRoots, RepairError>>>(
         &self,
         pin: &DurablePin,
-        is_urgent: bool,
         find_roots: impl FnOnce(SnapshotOrigin) -> F,
     ) -> Result<(), RepairError> {
         let Some(cache) = &self.shared.cache else { return Ok(()) };
         let mut operation = Operation::new(&self.shared);
+        // Also in a drain it yields to congestion, because other hosts' frozen VMs wait for read-backs.
         operation.class = IoClass::Template;
-        if is_urgent {
-            operation.promotion.set();
-        }
         match self.check_or_repair(&operation, pin, find_roots).await {
             Ok(is_needed) => cache.release_pin(pin, is_needed).await,
             Err(RepairError::CopyInvalid) => {
