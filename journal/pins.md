@@ -33,6 +33,8 @@ between which placement also changed. The simulator charges almost no time for t
 | | Eviction p99 in the wave, s | 182 | 87 |
 | | Cold resume p50 and p99, s | 0.180, 0.280 | 0.200, 0.396 |
 
+On a later commit the eviction p99 was 20 s in `idle-wave` and 65 s in `fleet-roll`, with 175 and 587 GB.
+
 Before any read-back, `idle-wave` downloaded 107 GB and `fleet-roll` 312 GB. Protection thus costs about 76 GB instead of 764 in the first,
 and 258 instead of 409 in the second, where each drained host scrubs all of its pins. The eviction bounds of 7 and 23 s are still missed,
 and keep their `known_max`; the cause was not traced. Nothing was measured on real processes.
@@ -44,8 +46,10 @@ and keep their `known_max`; the cause was not traced. Nothing was measured on re
 - The monitor took a repair for an upload of the VM that wrote the pack (`destroyed_during_upload`).
 - `r30_pin_is_not_synced` fails seeds 119 and 278 of the first 315. Only 2 of 320 seeds leave a damaged pack to a pin, so the scripted
   orderings carry most of the evidence; a fault sequence that damages packs just before an eviction would raise that share.
-- 16 of the 17 reduced scenarios pass. In `hosts-return-empty` the evictions end after 104 s, below the minimum of 110 s that keeps its
-  hosts off until their erasure. It had no rollback and no miss. Its timeline needs moving, as it did for the read-back.
+- In `hosts-return-empty` the evictions ended after 104 s, before the poll that had to see the hosts still draining. The scenario now polls once.
+- A drain's scrub first used the elevated queue. On seed 1 of the reduced `fleet-roll` a frozen VM's eviction then missed the settling bound. With
+  the scrub in the background queue it passes, and seed 0's eviction p99 is 65 s instead of 67. That the scrub starved its read-back is inferred, not traced.
+- On real processes, the scrub stored the packs of a collected template build again, because every template counted as needed.
 
 ## Not built
 

@@ -21,9 +21,12 @@ pub(super) async fn find_roots(
 }
 
 fn list_roots(state: &ClusterState, writer: &SnapshotOrigin) -> Option<Vec<SnapshotRef>> {
-    let SnapshotOrigin::Session { session, .. } = writer else {
-        // A template needs all of its objects, and a host pins only those of a registered one.
-        return None;
+    let session = match writer {
+        SnapshotOrigin::Session { session, .. } => session,
+        // A build needs all of its objects until its collection is approved.
+        SnapshotOrigin::Template { name, upload_id, .. } => {
+            return state.is_upload_abandoned(name, *upload_id).then(Vec::new);
+        }
     };
     let mut roots = match state.get_record(session) {
         Some(record) => record.retention()?.roots().to_vec(),
