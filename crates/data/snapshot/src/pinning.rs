@@ -3,35 +3,86 @@
 //! Only whole packs are pinned. A repair then stores the same bytes under the same key, so it needs neither
 //! a verdict nor a new snapshot, and cannot harm an intact object.
 
+use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use sandplane_lifecycle::SnapshotOrigin;
+use futures::future::try_join_all;
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
+use sandplane_vm::PageSets;
 
 use crate::cache::{FileVersion, PinState};
+use crate::engine::Shared;
+use crate::format::address::join_devices;
 use crate::format::ensure;
 use crate::format::pack::verify_pack;
 use crate::io::IoClass;
 use crate::read::ReadTarget;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
-use crate::{ObjectCache, RestoreError};
+use crate::{ObjectCache, RestoreError, SnapshotEngine};
 
-/// Limit on the requests that complete one cached pack.
+/// Limit on the requests that complete one cached pack. More ranges are read as one.
 const MAX_MISSING_RANGES: usize = 4;
+
+/// Returns the ranges that complete a pack of `length` bytes. `invalid_ranges` is `None` if it is not cached.
+fn plan_downloads(invalid_ranges: Option<&[Range<u64>]>, length: u64) -> Vec<Range<u64>> {
+    let span = match invalid_ranges {
+        Some(ranges) if ranges.len() <= MAX_MISSING_RANGES => return ranges.to_vec(),
+        Some([first, .., last]) => first.start..last.end,
+        _ => 0..length,
+    };
+    vec![span]
+}
+
+impl SnapshotEngine {
+    /// Completes and pins the cached packs of `snapshot` that supply a page outside `missing_pages`, ahead of
+    /// an eviction. That eviction verifies them again, and handles whatever fails here.
+    pub async fn pin_packs_early(&self, snapshot: &SnapshotRef, missing_pages: &PageSets) {
+        let Some(cache) = self.shared.get_pinning_cache() else { return };
+        let mut operation = Operation::for_upload(&self.shared).with_cache();
+        operation.is_speculative = true;
+        let Ok(manifest) = operation.read_manifest(snapshot, None).await else { return };
+        let Ok(sources) = operation.list_page_sources(snapshot, &manifest).await else { return };
+        let missing_pages = join_devices(missing_pages, manifest.geometry).unwrap_or_default();
+
+        let mut operation = Operation::for_upload(&self.shared);
+        (operation.class, operation.is_speculative) = (IoClass::Session, true);
+        let operation = &operation;
+        let is_unpinned =
+            |source: &&PackPages| cache.get_pin_state(&operation.format_pack_key(source)).is_none();
+        let held_sources: Vec<_> = (sources.iter().filter(is_unpinned))
+            .filter_map(|source| source.select_pages(&(&source.pages - &missing_pages)))
+            .collect();
+        let jobs = held_sources.into_iter().map(|source| async move {
+            let max_download_bytes = 2 * operation.count_read_back_bytes(&source);
+            if let Ok(true) = operation.pin_pack(&source, max_download_bytes).await {
+                record_coverage("pack_pinned_before_eviction");
+            }
+            Ok::<_, Infallible>(())
+        });
+        let Ok(_) = operation.run_concurrently(jobs).await;
+    }
+}
+
+impl Shared {
+    fn get_pinning_cache(&self) -> Option<&Arc<ObjectCache>> {
+        self.cache.as_ref().filter(|_| self.config.pins_packs)
+    }
+}
 
 impl Operation<'_> {
     /// Returns whether the pack of `source` is verified, synced and pinned. It first downloads the ranges
-    /// that the cache lacks, if they are at most half of `read_back_bytes`.
+    /// that the cache lacks, if they have at most `max_download_bytes`.
     pub(crate) async fn pin_pack(
         &self,
         source: &PackPages,
-        read_back_bytes: u64,
+        max_download_bytes: u64,
     ) -> Result<bool, RestoreError> {
-        let Some(cache) = self.engine.cache.as_ref().filter(|_| self.engine.config.pins_packs)
-        else {
+        let Some(cache) = self.engine.get_pinning_cache() else {
             return Ok(false);
         };
         let (key, length) = (self.format_pack_key(source), source.pack.length());
@@ -48,15 +99,14 @@ impl Operation<'_> {
             return Ok(cache.pin_pack(&key, length, version).await);
         }
         let mut inspection = self.inspect_cached_pack(cache, source).await;
-        if let (None, Some((_, ranges))) = (state, &inspection)
-            && (1..=MAX_MISSING_RANGES).contains(&ranges.len())
-            && 2 * ranges.iter().map(|range| range.end - range.start).sum::<u64>()
-                <= read_back_bytes
-        {
-            for range in ranges {
+        let ranges = plan_downloads(inspection.as_ref().map(|(_, ranges)| &**ranges), length);
+        let download_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+        if state.is_none() && (1..=max_download_bytes).contains(&download_bytes) {
+            let cache_range = async |range: Range<u64>| {
                 let (data, _reservation) = self.download_pack_range(source, range.clone()).await?;
-                cache.store_range(&key, range.start, data).await;
-            }
+                Ok::<_, RestoreError>(cache.store_range(&key, range.start, data).await)
+            };
+            try_join_all(ranges.into_iter().map(&cache_range)).await?;
             record_coverage("cached_pack_completed");
             inspection = self.inspect_cached_pack(cache, source).await;
         }

@@ -135,6 +135,16 @@ impl Operation<'_> {
         Ok(sources)
     }
 
+    /// Returns how many bytes the read-back of `source.pages` downloads.
+    pub(crate) fn count_read_back_bytes(&self, source: &PackPages) -> u64 {
+        let reads = self.plan_reads(std::slice::from_ref(source));
+        let read_bytes: u64 =
+            reads.map(|(_, read)| read.byte_range.end - read.byte_range.start).sum();
+        // A whole pack takes one request, and is verified without decompressing it.
+        let is_whole = 2 * read_bytes >= source.pack.length() - u64::from(source.pack.index_length);
+        if is_whole { source.pack.length() } else { read_bytes }
+    }
+
     async fn read_back_pack(
         &self,
         source: PackPages,
@@ -155,22 +165,18 @@ impl Operation<'_> {
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
         let key = self.format_pack_key(&source);
-        let reads = self.plan_reads(std::slice::from_ref(&source)).map(|(_, read)| read);
-        let reads: Vec<_> = reads.collect();
-        let read_bytes: u64 = reads.iter().map(|it| it.byte_range.end - it.byte_range.start).sum();
-        // A whole pack takes one request, and is verified without decompressing it.
-        let is_whole = 2 * read_bytes >= source.pack.length() - u64::from(source.pack.index_length);
-        let read_bytes = if is_whole { source.pack.length() } else { read_bytes };
-        let pages = if self.pin_pack(&source, read_bytes).await? {
+        let read_bytes = self.count_read_back_bytes(&source);
+        let pages = if self.pin_pack(&source, read_bytes / 2).await? {
             record_coverage("inherited_pack_pinned");
             source.pack.layout.pages.clone()
-        } else if is_whole {
+        } else if read_bytes == source.pack.length() {
             let pages = source.pack.layout.pages.clone();
             self.verify_whole_pack(source).await?;
             pages
         } else {
-            for read in &reads {
-                self.read_pages(&source, read).await?;
+            let reads = self.plan_reads(std::slice::from_ref(&source)).map(|(_, read)| read);
+            for read in reads.collect::<Vec<_>>() {
+                self.read_pages(&source, &read).await?;
             }
             source.pages
         };

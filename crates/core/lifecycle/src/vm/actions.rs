@@ -55,6 +55,8 @@ impl VmMachine {
     pub fn next_actions(&mut self, host: &HostView) -> Vec<Action> {
         self.track_archive_wait(host);
         let operation = self.next_operation(host);
+        self.background.is_idle_timeout_near =
+            self.get_early_pin_time(host).is_some_and(|time| time <= host.now);
         let mut actions = self.take_background_actions(host.now);
         actions.push(operation);
         actions
@@ -84,7 +86,7 @@ impl VmMachine {
             },
             Process::Alive(run_state) => {
                 let action = self.next_live_action(run_state, host);
-                self.limit_wait(action, host.now)
+                self.limit_wait(action, host)
             }
             // An upload that can never be recorded must not delay the report of the exit.
             Process::Exited if self.is_upload_obsolete() => Action::StopWork,
@@ -92,11 +94,17 @@ impl VmMachine {
         }
     }
 
-    /// Ends a wait at the next time at which the pending report changes without any input.
-    fn limit_wait(&self, action: Action, now: Instant) -> Action {
+    /// Ends a wait at the next time at which the pending report or the background work changes without any input.
+    fn limit_wait(&self, action: Action, host: &HostView) -> Action {
         let Action::Wait(deadline) = action else { return action };
-        let times = [self.get_drain_ready_time(), self.unreadable_captures.retry_time];
-        Action::Wait(times.into_iter().flatten().filter(|&time| time > now).chain(deadline).min())
+        let times = [
+            self.get_drain_ready_time(),
+            self.unreadable_captures.retry_time,
+            self.get_early_pin_time(host),
+        ];
+        Action::Wait(
+            times.into_iter().flatten().filter(|&time| time > host.now).chain(deadline).min(),
+        )
     }
 
     /// The host's own check before a destroy. Retirement has already aborted the open requests,

@@ -14,6 +14,8 @@ pub(super) struct BackgroundWork {
     /// Whether an [`Action::CheckUpload`] is in flight.
     pub(super) is_checking_upload: bool,
     pub(super) read_back: ReadBackWork,
+    /// As of the latest [`VmMachine::next_actions`].
+    pub(super) is_idle_timeout_near: bool,
 }
 
 impl VmMachine {

@@ -7,11 +7,15 @@
 use sandplane_testpoint::is_bug_planted;
 
 use super::{HostView, Process, UploadPriority, VmMachine};
-use crate::{Epoch, Intent, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotRef};
+use crate::{
+    Assignment, Epoch, Instant, Intent, SnapshotBasis, SnapshotId, SnapshotOrigin, SnapshotRef,
+};
 
 /// An eviction reads at most this many successive parents, since each checkpoint replaces the parent.
 /// That covers the saved snapshot and the default number of pre-copy rounds.
 const MAX_PARENT_READ_BACKS: usize = 3;
+/// Early pins get this part of the idle timeout. Most VMs that reach it are evicted.
+const EARLY_PIN_DIVISOR: u32 = 4;
 
 /// A snapshot whose packs the agent reads in the background.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +42,8 @@ pub struct ReadBackWork {
     pub successor: Option<SnapshotRef>,
     /// Whether a client waits for the eviction.
     pub is_urgent: bool,
+    /// The parent, while the idle timeout is near. Its packs are pinned early, which shortens the eviction.
+    pub early_snapshot: Option<SnapshotRef>,
 }
 
 /// The snapshots whose read-back has ended in the present eviction.
@@ -83,7 +89,15 @@ impl VmMachine {
         let successor = (plan.as_ref())
             .and_then(|plan| self.get_newest_snapshot().filter(|newest| *newest != plan.snapshot));
         let is_urgent = self.get_upload_priority() == UploadPriority::Urgent;
-        ReadBackWork { generation: ended.generation, plan, successor, is_urgent }
+        let parent = self.assignment().and_then(Assignment::parent);
+        let early_snapshot = parent.filter(|_| self.background.is_idle_timeout_near).cloned();
+        ReadBackWork { generation: ended.generation, plan, successor, is_urgent, early_snapshot }
+    }
+
+    /// Returns when a serving VM starts to pin its packs early if no request arrives.
+    pub(super) fn get_early_pin_time(&self, host: &HostView) -> Option<Instant> {
+        let deadline = self.get_idle_report_time(host).filter(|_| self.is_running(host))?;
+        Some(deadline.saturating_sub(self.get_idle_timeout(host) / EARLY_PIN_DIVISOR))
     }
 
     /// Returns the next read-back that the eviction needs.

@@ -22,12 +22,14 @@ pub(crate) struct ReadBackRunner {
     running: Option<(ReadBackPlan, Task<()>)>,
     /// The newest successor of the snapshot that is being read, and the task that narrows the read.
     successor: Option<(SnapshotRef, Task<()>)>,
+    /// The snapshot whose packs are pinned ahead of an eviction.
+    early_pins: Option<(SnapshotRef, Task<()>)>,
 }
 
 impl ReadBackRunner {
     /// Starts the read-back of `work` unless it is running, and stops any other.
     pub(crate) fn set_work(&mut self, host: &Arc<Host>, slot: &Arc<VmSlot>, work: ReadBackWork) {
-        let ReadBackWork { generation, plan, successor, is_urgent } = work;
+        let ReadBackWork { generation, plan, successor, is_urgent, early_snapshot } = work;
         if self.generation != generation {
             *self = Self { generation, ..Self::default() };
         }
@@ -51,6 +53,19 @@ impl ReadBackRunner {
                 (snapshot, host.runtime.spawn(task))
             });
         }
+        if self.early_pins.as_ref().map(|(snapshot, _)| snapshot) != early_snapshot.as_ref() {
+            self.early_pins = early_snapshot.map(|snapshot| {
+                let task = pin_packs_early(host.clone(), slot.clone(), snapshot.clone());
+                (snapshot, host.runtime.spawn(task))
+            });
+        }
+    }
+}
+
+async fn pin_packs_early(host: Arc<Host>, slot: Arc<VmSlot>, snapshot: SnapshotRef) {
+    if host.engine.may_keep_pins() {
+        let missing_pages = fetch_missing_pages(&host, &slot).await.unwrap_or_default();
+        host.engine.pin_packs_early(&snapshot, &missing_pages).await;
     }
 }
 

@@ -10,7 +10,7 @@ use sandplane_snapshot::{ObjectCache, format_cache_file_name};
 
 use crate::host_disks::list_packs;
 use crate::script::{
-    FIRST_HOST, LONG_DELAY, Script, create_config, run_script, run_script_with_bug,
+    FIRST_HOST, LONG_DELAY, Script, TIMEOUTS, create_config, run_script, run_script_with_bug,
 };
 
 const DAMAGE: ObjectDamage = ObjectDamage::InvertedByte(2000);
@@ -135,6 +135,24 @@ fn eviction_completes_a_mostly_cached_pack_and_pins_it() {
         script.wait_for_state(SessionState::Idle).await;
         assert!(script.is_pinned(&key));
         script.cluster.damage_object(&key, ObjectDamage::Missing);
+        script.check_saved_contents().await;
+    });
+}
+
+#[test]
+fn quiet_vm_caches_and_pins_its_packs_before_the_idle_timeout() {
+    run_with_bugs(&[], async |script| {
+        let key = script.save_inherited_pack().await;
+        script.change_cache_file(&key, |file| file.fill(0));
+        script.sleep(TIMEOUTS.idle_timeout / 2).await;
+        assert!(!script.is_pinned(&key));
+        script.wait_until("the early pin", || script.is_pinned(&key)).await;
+        assert_eq!(script.get_session().await.state, SessionState::Active);
+
+        script.cluster.damage_object(&key, DAMAGE);
+        script.wait_for_state(SessionState::Idle).await;
+        let machine = script.cluster.get_machine(FIRST_HOST);
+        assert_eq!(script.cluster.store().list_damaged_read_times(machine), []);
         script.check_saved_contents().await;
     });
 }
