@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -11,7 +10,7 @@ use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
     Accepted, Attempt, CallId, ClusterState, DeadReason, LogIndex, Refusal, ResumeFence,
-    ResumeOptions, ResumePlan, Session, SessionCommand, SessionId, SessionState,
+    ResumeOptions, SessionCommand, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
@@ -39,8 +38,6 @@ use crate::node::{Node, ReturnedBinding};
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
-/// A resume waits this long for a drain's eviction, and then returns to the VM on the draining host.
-const DRAIN_DEFERRAL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct ResumeRequest {
@@ -48,8 +45,6 @@ pub(super) struct ResumeRequest {
     /// Without it, the request may undo every eviction that begins before it is answered.
     eviction_count: Option<Attempt>,
     request_id: Option<CallId>,
-    /// Whether the request has waited for a drain's eviction, and now interrupts it if it can.
-    may_defer_drain: bool,
 }
 
 impl ResumeRequest {
@@ -101,7 +96,6 @@ pub(super) async fn resume_session(
         options: ResumeOptions { allow_rollback, epoch, host, candidates: Vec::new() },
         eviction_count: parse_eviction_count(&headers)?,
         request_id: parse_request_id(&headers)?,
-        may_defer_drain: false,
     };
     let (eviction_count, result) = match resume(&node, &id, request).await {
         Ok((session, count)) => (count, Ok(Json(session))),
@@ -139,6 +133,11 @@ async fn make_active(
     let mut was_applied = false;
     let mut was_verified = is_bug_planted("r20_resume_skips_verification");
     for _ in 0..MAX_RESUME_ROUNDS {
+        if let Some(host) = request.options.host.as_ref().filter(|_| !was_applied)
+            && node.read(|state| must_leave_host(state, id))
+        {
+            read_recovered_state(node).await?.require_host(host).map_err(to_api_error)?;
+        }
         let archived_index = node.archive.get_index();
         let Prediction { fence, refusal: predicted_refusal, priority } =
             node.read(|state| predict_resume(state, id, &request, archived_index));
@@ -178,19 +177,7 @@ async fn make_active(
                 return Err(ResumeError::LaterEviction(count));
             }
             Ok(Err(Refusal::AwaitingDrain)) => {
-                if let Some(host) = request.options.host.as_ref().filter(|_| !was_applied) {
-                    let state = read_recovered_state(node).await?;
-                    state.require_host(host).map_err(to_api_error)?;
-                }
                 node.resume_times.drain_waits.insert((node.runtime.now(), id.clone()));
-                let is_irrevocable = |state: &ClusterState| {
-                    state.get_session(id).is_some_and(|it| state.is_eviction_irrevocable(&it))
-                };
-                if !node.read(is_irrevocable) {
-                    wait_before_deferring_drain(node, id).await;
-                    request.may_defer_drain = true;
-                    continue;
-                }
                 if let Some(count) = hasten_drain_eviction(node, id).await {
                     // The eviction that this request began is not a later one.
                     request.eviction_count = request.eviction_count.map(|it| it.max(count));
@@ -252,12 +239,7 @@ fn predict_resume(
     let eviction_count = request.eviction_count.or(current_count).unwrap_or_default();
     let fence = ResumeFence { eviction_count, request_id: request.request_id };
     let Some(session) = session else { return Prediction { fence, refusal: None, priority: None } };
-    let awaits_drain = state.is_being_drained(&session)
-        && !session.has_deferred_drain()
-        && !session.is_rollback_required()
-        && !request.may_defer_drain;
     let refusal = match state.plan_resume(&session, &request.options, Some(fence)) {
-        Ok(ResumePlan::ReturnToVm) if awaits_drain => Some(Refusal::AwaitingDrain),
         Err(refusal @ (Refusal::LaterEviction(_) | Refusal::AwaitingDrain)) => Some(refusal),
         _ => None,
     };
@@ -268,6 +250,13 @@ fn predict_resume(
         _ => None,
     };
     Prediction { fence, refusal, priority }
+}
+
+/// Returns whether a resume would defer, hasten or await an eviction that must end.
+fn must_leave_host(state: &ClusterState, id: &SessionId) -> bool {
+    state.get_session(id).is_some_and(|session| {
+        state.is_being_drained(&session) || state.is_eviction_irrevocable(&session)
+    })
 }
 
 fn has_saved_snapshot(state: &ClusterState, id: &SessionId) -> bool {
@@ -355,14 +344,4 @@ async fn wait_for_drain_eviction(node: &Node, id: &SessionId) -> Result<(), ApiE
         |state, session| (!state.is_eviction_irrevocable(session)).then_some(Ok(())),
     )
     .await
-}
-
-/// Waits briefly for the end of a drain's eviction. A VM with little to transfer then resumes on
-/// another host, and is interrupted only once.
-async fn wait_before_deferring_drain(node: &Node, id: &SessionId) {
-    let limit = (DRAIN_DEFERRAL_DELAY, "the upload from a draining host");
-    let has_ended = |state: &ClusterState, session: &Session| {
-        (!state.is_being_drained(session)).then_some(Ok(()))
-    };
-    wait_for_session(node, id, limit, has_ended).await.ok();
 }

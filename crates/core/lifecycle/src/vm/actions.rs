@@ -124,11 +124,7 @@ impl VmMachine {
 
     fn next_live_action(&mut self, run_state: RunState, host: &HostView) -> Action {
         let measurement = self.checkpoints.measurement.take();
-        let precopy_action = self.next_precopy_action(measurement, host);
-        let is_serving =
-            self.is_running(host) && matches!(self.intent(), Some(Intent::Serve { .. }));
-        self.update_deferred_drain(is_serving && precopy_action.is_none(), host);
-        if let Some(action) = precopy_action {
+        if let Some(action) = self.next_drain_action(measurement, host) {
             return action;
         }
         if self.is_serving_during_read_back(host) {

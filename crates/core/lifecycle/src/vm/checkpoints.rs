@@ -336,7 +336,7 @@ impl VmMachine {
             || bound.is_some_and(|bound| host.now < self.last_activity + bound.max_age);
     }
 
-    fn start_measurement(&mut self, assignment: &Assignment, host: &HostView) -> Action {
+    pub(super) fn start_measurement(&mut self, assignment: &Assignment, host: &HostView) -> Action {
         self.start_examination(host);
         Action::MeasureDirtySizes { saved: assignment.saved_id() }
     }

@@ -2,11 +2,17 @@
 
 use std::time::Duration;
 
-use super::{HostView, Upload, VmMachine};
+use sandplane_testpoint::record_coverage;
+
+use super::{Action, DirtySizes, HostView, Upload, VmMachine};
 use crate::{Assignment, Instant, Intent};
 
 /// A returning client has the VM for at least this long.
 const MIN_SERVICE_DURATION: Duration = Duration::from_secs(1);
+/// A return waits for the last eviction, so that starts when its upload would take at most this long.
+const MAX_REMAINDER_DURATION: Duration = Duration::from_millis(500);
+/// The last eviction starts after this many uploads beyond `precopy_rounds`, whatever its remainder.
+const MAX_EXTRA_ROUNDS: u64 = 4;
 
 /// The progress of a deferred drain that waits for its host's report.
 #[derive(Debug)]
@@ -16,6 +22,27 @@ pub(super) struct DeferredDrain {
     upload_count: u64,
     /// Whether the pre-copy and the read-back of the parent have ended.
     is_transferred: bool,
+    /// The latest upload whose size is known.
+    last_round: Option<Round>,
+}
+
+/// An upload that gives the rate for the estimate of the remainder.
+#[derive(Clone, Copy, Debug)]
+struct Round {
+    start_time: Instant,
+    byte_count: u64,
+    /// Until its record was archived.
+    duration: Option<Duration>,
+}
+
+impl DeferredDrain {
+    fn is_remainder_small(&self, unsaved_bytes: u64) -> bool {
+        let max_bytes = self.last_round.and_then(|round| {
+            let duration = round.duration?.max(Duration::from_millis(1));
+            Some(round.byte_count as f64 * MAX_REMAINDER_DURATION.div_duration_f64(duration))
+        });
+        unsaved_bytes as f64 <= max_bytes.unwrap_or_default()
+    }
 }
 
 impl VmMachine {
@@ -25,6 +52,7 @@ impl VmMachine {
             start_time,
             upload_count,
             is_transferred: false,
+            last_round: None,
         });
         self.deferred_drain = assignment.awaits_drain_readiness.then_some(drain);
         let is_return = matches!(assignment.intent, Intent::Serve { .. }) && assignment.is_drain;
@@ -34,24 +62,74 @@ impl VmMachine {
         }
     }
 
-    /// Notes whether the transfers have ended, given whether the pre-copy `has_converged`.
+    /// Returns the next step of a drain's transfers while the VM serves, and notes when they have ended.
     ///
     /// Evict calls and checkpoints can keep an upload in flight at all times, so theirs count as rounds.
-    pub(super) fn update_deferred_drain(&mut self, has_converged: bool, host: &HostView) {
-        let Some(drain) = &self.deferred_drain else { return };
-        let round_count = self.upload_count - drain.upload_count;
-        // The last upload cannot start before the one in flight ends, so the VM serves until then.
-        let is_uploaded = (has_converged && self.upload.is_none())
-            || round_count > host.checkpoints.precopy_rounds.into();
+    pub(super) fn next_drain_action(
+        &mut self,
+        measurement: Option<DirtySizes>,
+        host: &HostView,
+    ) -> Option<Action> {
+        let Some(drain) = self.deferred_drain.as_ref().filter(|drain| !drain.is_transferred) else {
+            return self.next_precopy_action(measurement, host);
+        };
+        let max_round_count = u64::from(host.checkpoints.precopy_rounds) + MAX_EXTRA_ROUNDS;
+        let has_round_left = self.upload_count - drain.upload_count < max_round_count;
+        let has_served = drain.start_time + MIN_SERVICE_DURATION <= host.now;
+        let is_serving =
+            self.is_running(host) && matches!(self.intent(), Some(Intent::Serve { .. }));
+        if self.upload.is_none() && !self.is_save_unarchived() {
+            let round = self.deferred_drain.as_mut().and_then(|drain| drain.last_round.as_mut());
+            round.map(|round| round.duration.get_or_insert(host.now - round.start_time));
+        }
+        let mut action = self.next_precopy_action(measurement, host);
         let is_read_back = self.get_read_back_plan().is_none_or(|plan| plan.is_final);
-        self.deferred_drain
-            .iter_mut()
-            .for_each(|it| it.is_transferred |= is_uploaded && is_read_back);
+        if action.is_none() && is_serving && has_round_left && has_served && is_read_back {
+            action = self.next_remainder_action(measurement, host);
+        }
+        // The last upload cannot start before the one in flight ends, so the VM serves until then.
+        let has_converged = is_serving && action.is_none() && self.upload.is_none();
+        let is_overdue = self
+            .deferred_drain
+            .as_ref()
+            .is_some_and(|drain| self.upload_count - drain.upload_count > max_round_count);
+        let drain = self.deferred_drain.as_mut()?;
+        drain.is_transferred = (has_converged || is_overdue) && has_served && is_read_back;
+        if let Some(Action::Upload(_)) = action {
+            let byte_count = measurement.and_then(|sizes| sizes.unsaved_bytes);
+            drain.last_round = byte_count.map(|byte_count| Round {
+                start_time: host.now,
+                byte_count,
+                duration: None,
+            });
+        }
+        action
     }
 
-    /// Returns the time from which a deferred drain is ready, once that is known.
+    /// Starts another round if the remainder is too large for the rate of the previous one.
+    fn next_remainder_action(
+        &mut self,
+        measurement: Option<DirtySizes>,
+        host: &HostView,
+    ) -> Option<Action> {
+        let assignment = self.assignment.clone().filter(|_| host.checkpoints.precopy_rounds > 0)?;
+        let Some(sizes) = measurement else {
+            return Some(self.start_measurement(&assignment, host));
+        };
+        if self.deferred_drain.as_ref()?.is_remainder_small(sizes.unsaved_bytes?) {
+            return None;
+        }
+        record_coverage("drain_remainder_round_started");
+        Some(self.start_upload(assignment, host))
+    }
+
+    /// Returns whether a deferred drain is ready for its last eviction.
+    pub(super) fn is_drain_ready(&self) -> bool {
+        self.deferred_drain.as_ref().is_some_and(|drain| drain.is_transferred)
+    }
+
+    /// Returns the earliest time at which a deferred drain can be ready.
     pub(super) fn get_drain_ready_time(&self) -> Option<Instant> {
-        let drain = self.deferred_drain.as_ref().filter(|drain| drain.is_transferred)?;
-        Some(drain.start_time + MIN_SERVICE_DURATION)
+        Some(self.deferred_drain.as_ref()?.start_time + MIN_SERVICE_DURATION)
     }
 }

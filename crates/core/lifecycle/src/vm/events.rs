@@ -97,9 +97,7 @@ impl VmMachine {
             (_, Process::Exited) if self.upload.is_none() => {
                 Some(self.exit_reason.clone().map_or(VmEvent::Exited, VmEvent::ExitedWithReason))
             }
-            _ if self.get_drain_ready_time().is_some_and(|time| time <= host.now) => {
-                Some(VmEvent::DrainReady)
-            }
+            _ if self.is_drain_ready() => Some(VmEvent::DrainReady),
             _ if self.is_unsavable(host) => {
                 self.get_leased_assignment(host).map(|_| VmEvent::Unsavable)
             }

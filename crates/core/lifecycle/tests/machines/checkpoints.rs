@@ -297,3 +297,49 @@ fn max_unsaved_age_leaves_time_for_the_upload_and_backs_off_on_a_congested_store
     assert_eq!(list_required_upload_times(10 * SECOND), [30, 50, 70]);
     assert_eq!(list_required_upload_times(30 * SECOND), [30, 70, 110]);
 }
+
+/// Returns an agent whose drain a return has deferred, and whose VM has served for long enough.
+fn start_agent_with_deferred_drain() -> Agent {
+    let mut agent = start_draining_agent();
+    agent.view.checkpoints = CheckpointPolicy {
+        precopy_rounds: 2,
+        precopy_min_bytes: 1000,
+        ..CheckpointPolicy::DISABLED
+    };
+    agent.commit(SessionCommand::Resume(get_session_id(), ResumeOptions::default(), None));
+    agent.perform(Action::Freeze, Observation::Frozen);
+    agent.perform(Action::Run(LeasePeriod(1)), Observation::Running(LeasePeriod(1)));
+    agent.send_report();
+    agent.advance_time(SECOND);
+    agent
+}
+
+impl Agent {
+    /// Expects a round that uploads `unsaved_bytes`, and lets it take a second.
+    fn run_drain_round(&mut self, unsaved_bytes: u64) {
+        let action = self.measure_sizes(unsaved_bytes, 1000);
+        assert_eq!(self.get_pending_event(), None);
+        self.advance_time(SECOND);
+        self.finish_upload(&action);
+        while let Some(plan) = self.machine.get_read_back_plan() {
+            self.observe(Observation::ReadBackEnded(plan));
+        }
+    }
+}
+
+#[test]
+fn deferred_drain_is_ready_once_its_remainder_would_take_half_a_second() {
+    let mut agent = start_agent_with_deferred_drain();
+    agent.run_drain_round(100);
+    agent.run_drain_round(60);
+    assert!(matches!(agent.measure_sizes(30, 1000), Action::Wait(_)));
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::DrainReady));
+}
+
+#[test]
+fn deferred_drain_of_a_steady_writer_is_ready_after_six_rounds() {
+    let mut agent = start_agent_with_deferred_drain();
+    (0..6).for_each(|_| agent.run_drain_round(100));
+    assert!(matches!(agent.measure_sizes(100, 1000), Action::Wait(_)));
+    assert_eq!(agent.get_pending_event(), Some(VmEvent::DrainReady));
+}

@@ -258,6 +258,18 @@ fn drain_ends_although_the_user_returns() {
 }
 
 #[test]
+fn history_shows_when_an_evict_calls_eviction_becomes_irrevocable() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.commit(create_drain(0, true));
+    fixture.resume().unwrap();
+    fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(2)));
+    let report = fixture.create_report("a", VmEvent::DrainReady);
+    let (_, effect) = fixture.state.apply(TERM, fixture.index.next(), report);
+    let causes: Vec<_> = effect.events.iter().map(|(_, event)| event.cause).collect();
+    assert_eq!(causes, [EventCause::Drain]);
+}
+
+#[test]
 fn undrain_leaves_a_vm_whose_drain_was_deferred_on_its_host() {
     let mut fixture = Fixture::with_active_session();
     fixture.commit(create_drain(0, true));

@@ -6,6 +6,9 @@ use sandplane_lifecycle::{HostState, SessionState};
 
 use crate::script::{FIRST_HOST, create_config, run_script};
 
+/// Above a few commits.
+const RETURN_TIMEOUT: Duration = Duration::from_millis(200);
+
 #[test]
 fn returns_are_served_during_a_slow_drain_and_do_not_keep_it_from_ending() {
     run_script(
@@ -19,8 +22,7 @@ fn returns_are_served_during_a_slow_drain_and_do_not_keep_it_from_ending() {
             client.drain_host(&host.id, host.generation).await.unwrap();
             for page_index in 1..4 {
                 let resume = script.resume_session(None);
-                let session =
-                    cluster.client_runtime().timeout(Duration::from_secs(2), resume).await;
+                let session = cluster.client_runtime().timeout(RETURN_TIMEOUT, resume).await;
                 assert_eq!(session.unwrap().host.as_ref(), Some(&host.id));
                 script.write_page(page_index).await;
                 script.sleep(Duration::from_secs(2)).await;

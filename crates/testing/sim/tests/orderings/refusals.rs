@@ -103,7 +103,7 @@ fn a_client_whose_create_a_drain_overtakes_gets_a_binding() {
             ..CreateSession::new(id.clone())
         };
         let (session, ()) = future::join(client.create_session(&request), drain).await;
-        assert_eq!(session.unwrap().binding.unwrap().host, script.cluster.get_host_id(1));
+        client.open_bound_guest(&session.unwrap().binding.unwrap()).get_status().await.unwrap();
     });
 }
 

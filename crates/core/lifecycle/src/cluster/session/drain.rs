@@ -25,6 +25,11 @@ impl Session {
         self.extension().deferred_drain.is_some()
     }
 
+    /// Returns whether its deferred drain has reached the eviction that no return cancels.
+    pub(crate) fn is_drain_ready(&self) -> bool {
+        self.extension().deferred_drain.is_some_and(|drain| drain.is_ready)
+    }
+
     /// Records that a return interrupts the eviction of the current epoch.
     pub(crate) fn defer_drain(&mut self) {
         record_coverage("drain_deferred");
@@ -60,7 +65,7 @@ impl ClusterState {
         let host = session.host().and_then(|host| self.get_host(host));
         let is_deferrable = self.rules_version >= crate::RulesVersion::Version4
             && host.and_then(|it| it.get_inventory()).is_none_or(|it| !it.is_shutting_down)
-            && session.extension().deferred_drain.is_none_or(|it| !it.is_ready);
+            && !session.is_drain_ready();
         (session.state() == SessionState::Evicting && session.is_vm_exiting())
             || (self.is_being_drained(session) && !is_deferrable)
     }

@@ -72,7 +72,8 @@ impl Transaction<'_> {
     pub(crate) fn record_transition(&mut self, previous: Option<&Session>, session: &Session) {
         let summarize = |session: &Session| {
             let saved = session.saved().map(|saved| (saved.id, saved.integrity));
-            (session.state(), session.epoch, session.attempt, saved, session.reboot_count())
+            let eviction = (session.attempt, session.is_drain_ready());
+            (session.state(), session.epoch, eviction, saved, session.reboot_count())
         };
         if previous.map(summarize) != Some(summarize(session)) {
             let mut event = self.create_event(session);
