@@ -1,6 +1,7 @@
 //! Requests to a session's guest.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use http::Method;
@@ -9,6 +10,7 @@ use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::guest::{
     BackgroundWrites, Device, Digest, DigestRequest, GuestStatus, WRITE_SEQUENCE_HEADER,
 };
+use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
 
 use crate::exchange::{Request, decode_json, require_success};
 use crate::guest_route::{Route, SessionRoute};
@@ -31,6 +33,7 @@ pub struct GuestRead {
 pub struct Guest {
     client: Client,
     route: Arc<Route>,
+    is_peer_restored: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -58,7 +61,7 @@ impl Client {
     }
 
     fn create_guest(&self, route: Route) -> Guest {
-        Guest { client: self.clone(), route: Arc::new(route) }
+        Guest { client: self.clone(), route: Arc::new(route), is_peer_restored: Arc::default() }
     }
 }
 
@@ -138,8 +141,18 @@ impl Guest {
         }
     }
 
+    /// Returns whether, as of this handle's latest response, another host's cache had supplied all of the
+    /// session's own data for which the VM has waited.
+    pub fn is_peer_restored(&self) -> bool {
+        self.is_peer_restored.load(Ordering::Relaxed)
+    }
+
     async fn send(&self, request: &Request) -> Result<http::Response<Bytes>, ClientError> {
-        self.route.send(&self.client, request).await
+        let response = self.route.send(&self.client, request).await?;
+        let source = response.headers().get(RESTORE_SOURCE_HEADER);
+        self.is_peer_restored
+            .store(source.is_some_and(|source| source == PEER_SOURCE), Ordering::Relaxed);
+        Ok(response)
     }
 }
 

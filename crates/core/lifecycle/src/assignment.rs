@@ -8,7 +8,7 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::{
-    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, RecordHint, SessionId,
+    Attempt, Epoch, Generation, Incarnation, LogIndex, LogStatus, PeerGrant, RecordHint, SessionId,
     SessionLineage, SessionNetwork, SnapshotId, SnapshotRef, VmId, VmPlatform, VmSize,
 };
 
@@ -139,6 +139,9 @@ pub struct Assignment {
     /// What the guest may reach.
     #[tag(32)]
     pub network: SessionNetwork,
+    /// A host that may have `saved`. A replica adds it to a `Restore` that it sends; no state has it.
+    #[tag(40)]
+    pub peer: Option<PeerGrant>,
 }
 
 impl Assignment {

@@ -21,6 +21,7 @@ mod lineage;
 mod log_status;
 mod names;
 mod network_policy;
+mod peer;
 mod snapshot;
 mod spec;
 mod states;
@@ -63,6 +64,7 @@ pub use names::{
 pub use network_policy::{
     Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,
 };
+pub use peer::{PeerGrant, ReadToken};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
 pub use states::{DeadReason, EventCause, HostHealth, HostState, SessionState};

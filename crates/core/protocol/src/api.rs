@@ -198,6 +198,9 @@ pub struct ResumeSession {
     /// Pins the placement of an `idle` session.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostId>,
+    /// A new VM reads nothing from another host's cache, as in a measurement of the store.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_peers: bool,
 }
 
 /// Body of `POST /v1/sessions/{id}/idle-timeout`.

@@ -12,6 +12,7 @@ pub mod inspection;
 pub mod json;
 mod limit;
 pub mod node;
+pub mod peer;
 pub mod proxy;
 pub mod response_fence;
 pub mod resume_fence;

@@ -22,6 +22,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     let origin = SnapshotOrigin::Template { name: "base".parse()?, upload_id: 5, platform: None };
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(6, [7; 32]) };
     let assignment = Assignment {
+        peer: None,
         is_verification_required: false,
         early_idle_time: None,
         session: session.clone(),

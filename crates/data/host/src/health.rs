@@ -238,7 +238,9 @@ pub(crate) async fn watch_health(host: Arc<Host>) {
         let after = host.engine.stats();
         let has_progress = after.downloaded_bytes > before.downloaded_bytes
             || after.uploaded_bytes > before.uploaded_bytes;
+        // Peers would hide the loss of the store from a host that keeps taking VMs.
         let has_work = after.requests > before.requests
+            || after.peer_bytes > before.peer_bytes
             || before.uploads_in_flight + before.restores_in_flight > 0;
         let is_unhealthy = !host.get_faults().is_empty() || host.engine.is_marker_unconfirmed();
         host.check_health(is_unhealthy || (has_work && !has_progress)).await;

@@ -15,7 +15,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::{HostIdentity, LogPosition};
 use sandplane_runtime::{Runtime, Task};
-use sandplane_snapshot::{SnapshotEngine, UploadHandle};
+use sandplane_snapshot::{Peer, SnapshotEngine, UploadHandle};
 use sandplane_vm::{PageSets, Vm, VmDriver};
 use tokio::sync::Notify;
 
@@ -105,6 +105,8 @@ pub(crate) struct VmSlot {
     pub(crate) vm: Mutex<Option<Arc<dyn Vm>>>,
     /// The version of the network policy that this agent has given the VM. Locked during an update.
     pub(crate) network_generation: tokio::sync::Mutex<Generation>,
+    /// The host from which its restore reads.
+    pub(crate) peer: Mutex<Option<Arc<Peer>>>,
     /// Alive while the VM may lack a page.
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// The pages that the host's disk has lost, and whose repair has failed.
@@ -292,6 +294,7 @@ impl Host {
             network_generation: Default::default(),
             found_size: OnceLock::new(),
             vm: Mutex::new(None),
+            peer: Mutex::default(),
             paging: Mutex::default(),
             unrepairable_pages: Mutex::default(),
             task_signal: Notify::new(),

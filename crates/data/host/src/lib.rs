@@ -10,6 +10,7 @@ mod coordinator;
 mod health;
 mod host;
 mod metrics;
+mod peers;
 mod proxy;
 mod scrub;
 mod server;

@@ -8,9 +8,11 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either, OptionFuture};
+use http::HeaderValue;
 use http_body::{Frame, SizeHint};
 use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
+use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
@@ -140,6 +142,11 @@ pub(crate) async fn proxy_request(
     if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
         open_request.host.runtime.clone().spawn_detached(open_request.relay(tunnel));
         return Ok(rewrite_response(response));
+    }
+    response.headers_mut().remove(RESTORE_SOURCE_HEADER);
+    if open_request.slot.peer.lock().as_ref().is_some_and(|peer| peer.has_served_all_urgent_reads())
+    {
+        response.headers_mut().insert(RESTORE_SOURCE_HEADER, HeaderValue::from_static(PEER_SOURCE));
     }
     let guard_body = |body| Body::new(GuardedBody { body, open_request, grant_wait: None });
     Ok(rewrite_response(response).map(guard_body))

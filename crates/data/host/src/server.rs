@@ -12,11 +12,12 @@ use sandplane_protocol::node::{
     GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, IdleVm, ListIdleVms,
     ListUploads, ListVms, ProbeHost, RepairObject, UploadProgress, VerifyHost,
 };
+use sandplane_protocol::peer::{PEER_READ_PATH, PeerRead};
 use sandplane_protocol::proxy::GuestPath;
-use sandplane_protocol::rpc::{Message, Rpc};
+use sandplane_protocol::rpc::{Message, Rpc, decode_message};
 use sandplane_protocol::server::{encode_metrics, finish_router};
 use sandplane_protocol::{ApiError, ErrorCode, require_any_token, require_token};
-use sandplane_runtime::{Disk, Request, Response, Runtime};
+use sandplane_runtime::{Body, Disk, Request, Response, Runtime};
 
 use crate::coordinator::evidence::{EvidenceSources, get_host_evidence};
 use crate::coordinator::log_position::TrustedId;
@@ -52,6 +53,7 @@ pub(crate) fn create_router(
         .route(ListUploads::PATH, post(list_uploads))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
         .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
+        .route(PEER_READ_PATH, post(serve_peer_read))
         .route("/readyz", get(check_ready))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/"), any(proxy_guest_request))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/{{*path}}"), any(proxy_guest_request))
@@ -191,6 +193,19 @@ async fn list_uploads(
     Message(request): Message<ListUploads>,
 ) -> Result<Message<Vec<UploadProgress>>, ApiError> {
     Ok(Message(metrics::uploads::list_uploads(get_recipient(&registered, &request.recipient)?)))
+}
+
+/// The token is in the body, so its length has a low limit.
+async fn serve_peer_read(
+    State(registered): State<Registered>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    const MAX_REQUEST_BYTES: usize = 4096;
+    let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await;
+    let read: PeerRead =
+        decode_message(&body.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?)?;
+    let data = get_host(&registered, ErrorCode::Unavailable)?.serve_peer_read(read).await?;
+    Ok(Response::new(data.into()))
 }
 
 async fn get_metrics(State(registered): State<Registered>) -> Result<Response, ApiError> {

@@ -57,6 +57,9 @@ pub struct EngineConfig {
     /// Hedged reads as a percentage of the reads for which a VM waits, at most. 0 disables them,
     /// and 100 sends each such read twice at once.
     pub hedge_percent: u32,
+    /// How long a read for which a VM waits goes to a peer alone, before the store is read too. `None` reads
+    /// from no peer.
+    pub peer_hedge_delay: Option<Duration>,
     /// Uncompressed size of the pages that one page fault loads, unless faults are sequential.
     pub read_around_bytes: u32,
     /// Memory for the page data that all running VMs load in the background. Their compressed
@@ -103,6 +106,7 @@ impl Default for EngineConfig {
             urgent_batch_bytes: 1 << 20,
             install_chunk_bytes: 1 << 20,
             hedge_percent: 100,
+            peer_hedge_delay: Some(Duration::from_millis(30)),
             read_around_bytes: 512 << 10,
             prefetch_buffer_bytes: 256 << 20,
             prefetch_concurrency: 64,

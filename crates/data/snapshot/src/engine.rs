@@ -9,6 +9,7 @@ use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
 use crate::marker::StoreBinding;
+use crate::peer_server::ServedSnapshots;
 use crate::restore::TemplateTable;
 use crate::store::escaping::EscapingStore;
 use crate::store::hedging::ReadHedging;
@@ -40,6 +41,7 @@ pub(crate) struct Shared {
     /// The objects that have stayed unreadable while the store answered, each with the latest such
     /// time in milliseconds.
     pub(crate) unreadable_objects: SuspectObjects,
+    pub(crate) served_snapshots: ServedSnapshots,
     pub(crate) templates: Mutex<TemplateTable>,
 }
 
@@ -75,6 +77,7 @@ impl SnapshotEngine {
             cache,
             suspect_objects: SuspectObjects::default(),
             unreadable_objects: SuspectObjects::default(),
+            served_snapshots: ServedSnapshots::default(),
             templates: Mutex::default(),
             config,
         };

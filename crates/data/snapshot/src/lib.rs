@@ -15,6 +15,7 @@ mod hints;
 mod io;
 mod lenders;
 mod marker;
+mod peer_server;
 mod pinning;
 mod read;
 mod read_back;
@@ -37,6 +38,7 @@ pub use engine::SnapshotEngine;
 pub use error::{CorruptObject, DeleteError, RestoreError, StallError, UploadError};
 pub use format::keys::{UnlistedName, check_listable_name, format_session_prefix};
 pub use format::pack::{count_pack_pages, measure_pack_range};
+pub use read::{Peer, PeerClient};
 pub use read_back::ReadBackProgress;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,

@@ -27,6 +27,12 @@ pub struct EngineStats {
     pub scrubbed_bytes: u64,
     /// Damaged objects that were stored again from the cache.
     pub repaired_objects: u64,
+    /// Verified bytes read from peers.
+    pub peer_bytes: u64,
+    /// Reads that had a peer, and that the store answered.
+    pub peer_misses: u64,
+    /// Bytes of the cache that were sent to peers.
+    pub served_bytes: u64,
     /// Uploads that have started and have neither ended nor been dropped.
     pub uploads_in_flight: u64,
     /// Restores that have started and have neither ended nor been dropped.

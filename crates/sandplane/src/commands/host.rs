@@ -112,6 +112,10 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_HEDGE_PERCENT", value_name = "N", default_value_t = EngineConfig::default().hedge_percent,
         value_parser = RangedU64ValueParser::<u32>::new().range(..=100))]
     hedge_percent: u32,
+    /// Restore only from this host's cache and the object store. Resumes on another host are then several
+    /// times slower (journal/peer-reads.md), so use it only where hosts cannot reach each other
+    #[arg(long, env = "SANDPLANE_NO_PEER_READS")]
+    no_peer_reads: bool,
     /// Limit on the unused object store connections that are kept established for the next resume
     #[arg(long, env = "SANDPLANE_STORE_SPARE_CONNECTIONS", value_name = "N", default_value_t = DEFAULT_SPARE_CONNECTIONS)]
     store_spare_connections: usize,
@@ -190,6 +194,9 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         snapshot: EngineConfig {
             pins_packs: !arguments.read_back,
             hedge_percent: arguments.hedge_percent,
+            peer_hedge_delay: EngineConfig::default()
+                .peer_hedge_delay
+                .filter(|_| !arguments.no_peer_reads),
             ..EngineConfig::default()
         },
         restore_mode: if arguments.eager_restore { RestoreMode::Eager } else { RestoreMode::Lazy },

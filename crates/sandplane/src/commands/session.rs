@@ -286,7 +286,10 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 target.epoch
             };
             match client
-                .resume_session(&target.id, &ResumeSession { allow_rollback, epoch, host })
+                .resume_session(
+                    &target.id,
+                    &ResumeSession { allow_rollback, epoch, host, ..Default::default() },
+                )
                 .await
             {
                 Err(error) if error.code() == Some(ErrorCode::RollbackRequired) => {

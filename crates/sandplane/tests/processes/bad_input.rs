@@ -181,9 +181,13 @@ async fn damaged_snapshot_is_reported_and_can_be_repaired_in_the_default_restore
         let original = fs::read(path).unwrap();
         fs::write(path, damage(original.clone())).unwrap();
 
-        // The cache of the session's last host has an intact copy.
+        // The cache of the session's last host has an intact copy, so the resume reads from no peer.
         let host = cluster.get_other_host(&sandbox.get_host());
-        let request = ResumeSession { host: Some(host.clone()), ..ResumeSession::default() };
+        let request = ResumeSession {
+            host: Some(host.clone()),
+            skip_peers: true,
+            ..ResumeSession::default()
+        };
         let mut result = cluster.client.resume_session(&sandbox.id, &request).await;
         if result.is_ok() {
             assert_eq!(extension, "pack", "{id}: only a pack is read after the activation");

@@ -133,7 +133,8 @@ async fn every_action_with_an_old_epoch_is_rejected() {
         assert_refused(client.checkpoint_session(id, epoch).await, ErrorCode::StaleEpoch);
         assert_refused(client.delete_session(id, Some(epoch)).await, ErrorCode::StaleEpoch);
         for allow_rollback in [false, true] {
-            let request = ResumeSession { allow_rollback, epoch: Some(epoch), host: None };
+            let request =
+                ResumeSession { allow_rollback, epoch: Some(epoch), ..Default::default() };
             assert_refused(client.resume_session(id, &request).await, ErrorCode::StaleEpoch);
         }
         assert_fenced(guest.write(Device::Disk, 0, "stale".into()).await);

@@ -129,7 +129,7 @@ async fn host_that_returns_after_its_lease_expired_has_lost_nothing() {
 async fn requested_rollback_restores_the_checkpoint_and_fences_the_old_vm() {
     let (cluster, sandbox, mut saved) = create_unreachable_session().await;
     let origin = sandbox.get_host();
-    let request = ResumeSession { allow_rollback: true, epoch: None, host: None };
+    let request = ResumeSession { allow_rollback: true, epoch: None, ..Default::default() };
     assert_refused(
         cluster.client.resume_session(&saved.id, &request).await,
         ErrorCode::RollbackRequired,

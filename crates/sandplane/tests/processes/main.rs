@@ -30,6 +30,7 @@ mod inspection;
 mod leases;
 mod overload;
 mod paging;
+mod peers;
 mod pins;
 mod replicas;
 mod roll;

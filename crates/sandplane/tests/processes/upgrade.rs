@@ -222,7 +222,8 @@ async fn verify_session(
     let mut request = ResumeSession::default();
     if allow_rollback {
         let session = client.wait_for_session(id, |it| is_settled(it.state)).await.unwrap();
-        request = ResumeSession { allow_rollback, epoch: Some(session.epoch), host: None };
+        request =
+            ResumeSession { allow_rollback, epoch: Some(session.epoch), ..Default::default() };
     }
     client.resume_session(id, &request).await.unwrap_or_else(|error| panic!("{id}: {error}"));
     client.set_idle_timeout(id, None).await.unwrap();

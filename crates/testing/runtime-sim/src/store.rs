@@ -146,6 +146,8 @@ pub(crate) struct StoreCore {
 }
 
 pub(crate) struct StoreState {
+    /// The names of the machines of which a ranged read has failed or has met damage.
+    pub(crate) failed_readers: BTreeSet<String>,
     pub(crate) faults: StoreFaults,
     pub(crate) rng: ChaCha8Rng,
     is_available: bool,
@@ -173,6 +175,7 @@ impl SimStore {
     pub fn new(world: &World, config: StoreConfig) -> Result<Self, InvalidProfile> {
         let runtime = world.start_process("store").runtime();
         let state = StoreState {
+            failed_readers: BTreeSet::new(),
             faults: StoreFaults::default(),
             rng: world.create_rng("store"),
             is_available: true,
@@ -214,6 +217,18 @@ impl SimStore {
             || Link::new(self.0.runtime.clone(), LinkLimits { bandwidth, ..LinkLimits::default() });
         let interfaces = &mut self.0.state.lock().interfaces;
         interfaces.entry(machine.0.index).or_insert_with(|| [create_link(), create_link()]).clone()
+    }
+
+    /// Moves `byte_count` bytes through the links that two machines also use for the store.
+    pub async fn transfer_between(&self, source: &Machine, destination: &Machine, byte_count: u64) {
+        let ([outbound, _], [_, inbound]) =
+            (self.get_interface(source), self.get_interface(destination));
+        futures::future::join(outbound.transfer(byte_count), inbound.transfer(byte_count)).await;
+    }
+
+    /// Returns whether a ranged read of the machine `name` has ever failed or met damage.
+    pub fn has_failed_read(&self, name: &str) -> bool {
+        self.0.state.lock().failed_readers.contains(name)
     }
 
     /// Puts a bottleneck in front of `machine`, or removes it.

@@ -227,12 +227,22 @@ impl ObjectStore for StoreClient {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<ObjectBody, StoreError> {
-        let connection = self.admit(RequestKind::Read, key).await?;
-        self.store.record_read_if_damaged(&self.machine, key);
         let is_ranged = range.is_some();
+        let record_failure = move |client: &Self| {
+            if is_ranged {
+                client.store.0.state.lock().failed_readers.insert(client.machine.name().to_owned());
+            }
+        };
+        let connection =
+            self.admit(RequestKind::Read, key).await.inspect_err(|_| record_failure(self))?;
+        if self.store.get_damage(key).is_some() {
+            record_failure(self);
+        }
+        self.store.record_read_if_damaged(&self.machine, key);
         let (object, range) = match self.store.find_range(key, range, self.store.get_damage(key)) {
             Ok(found) => found,
             Err(error) => {
+                record_failure(self);
                 connection.release();
                 return Err(error);
             }
@@ -244,10 +254,15 @@ impl ObjectStore for StoreClient {
         Ok(Box::pin(async move {
             client
                 .transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost)
-                .await?;
+                .await
+                .inspect_err(|_| record_failure(&client))?;
             client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
-            Ok(client.damage_read(data, is_ranged))
+            let result = client.damage_read(data.clone(), is_ranged);
+            if (result.as_ptr(), result.len()) != (data.as_ptr(), data.len()) {
+                record_failure(&client);
+            }
+            Ok(result)
         }))
     }
 

@@ -15,6 +15,7 @@ use sandplane_vm_sim::VmMachine;
 
 use crate::monitor::{Monitor, Obstacle};
 use crate::node::Server;
+use crate::peer_links::PeerLinks;
 use crate::timeline::Timeline;
 use crate::{ClusterConfig, Invariant, Node};
 
@@ -34,6 +35,7 @@ struct Shared {
     wrong_store: SimStore,
     /// The store's profile without faults.
     store_profile: Mutex<StoreProfile>,
+    peer_links: PeerLinks,
     monitor: Arc<Monitor>,
     replicas: Vec<Server>,
     hosts: Vec<Server>,
@@ -69,8 +71,9 @@ impl Cluster {
             .collect();
         let host_machines: Vec<_> =
             (1..=config.host_count).map(Node::Host).map(add_machine).collect();
+        let peer_links = PeerLinks::new(store.clone(), &host_machines);
         let vm_processes: Vec<_> = host_machines.iter().map(Machine::start_process).collect();
-        let monitor = Monitor::new(&world, &config, &store, &vm_processes, timeline);
+        let monitor = Monitor::new(&world, &config, &store, &wrong_store, &vm_processes, timeline);
         let hosts = (host_machines.into_iter().zip(vm_processes))
             .map(|(machine, vm_process)| Server::new(machine, Some(vm_process)))
             .collect();
@@ -83,6 +86,7 @@ impl Cluster {
             store,
             wrong_store,
             store_profile,
+            peer_links,
             monitor,
             replicas,
             hosts,
@@ -102,6 +106,10 @@ impl Cluster {
     /// Returns the configuration.
     pub fn config(&self) -> &ClusterConfig {
         &self.0.config
+    }
+
+    pub(crate) fn get_peer_links(&self) -> &PeerLinks {
+        &self.0.peer_links
     }
 
     /// Returns the object store.

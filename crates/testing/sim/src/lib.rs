@@ -23,6 +23,7 @@ mod monitor;
 mod node;
 mod obstacles;
 mod operator;
+mod peer_links;
 mod planted_bugs;
 mod recovery;
 mod report;

@@ -323,7 +323,8 @@ impl Cluster {
         let driver = self.get_vms(number).create_driver(process.runtime());
         let store = self.select_store(Node::Host(number)).connect(process.machine());
         let disk = Arc::new(process.machine().disk());
-        let agent = Agent::start(config, process.runtime(), driver, store, disk.clone(), disk);
+        let runtime = self.get_peer_links().create_host_runtime(process);
+        let agent = Agent::start(config, runtime, driver, store, disk.clone(), disk);
         process.serve(&url, agent.router());
         let error = agent.wait_for_failure().await;
         let is_expected = match error {

@@ -106,6 +106,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r12_absence_is_exit", P4, "needless_loss", 5000),
     expect_swarm("r12_drained_before_search", P2, "drained_with_unsaved_vm", 2000),
     expect_swarm("r12_lost_vm_blocks_drain", P4, "drain_not_ended", 2000),
+    expect_swarm("r32_wrong_peer_answer_is_damage", P4, "damage_without_store_evidence", 1000),
     expect_swarm("r37_confirms_unapplied_policy", P3, "sent_against_confirmed_policy", 100),
     expect_swarm("r37_gateway_ignores_deadline", P3, "sent_without_lease", 200),
     expect_swarm("r29_destroy_precedes_archive", P2, "destroyed_before_archive", 100),

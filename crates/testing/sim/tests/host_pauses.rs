@@ -46,7 +46,8 @@ async fn pause_and_isolate_host(cluster: &Cluster) {
 async fn accept_rollback(client: &Client, id: &SessionId, expected_state: SessionState) {
     let session = client.get_session(id).await.unwrap();
     assert_eq!(session.state, expected_state);
-    let request = ResumeSession { allow_rollback: true, epoch: Some(session.epoch), host: None };
+    let request =
+        ResumeSession { allow_rollback: true, epoch: Some(session.epoch), ..Default::default() };
     client.resume_session(id, &request).await.unwrap();
 }
 

@@ -289,7 +289,7 @@ fn resume_that_only_allows_a_rollback_is_no_rollback() {
     run_cluster(async |_, client, id| {
         evict_session(client, id).await;
         let epoch = Some(client.get_session(id).await.unwrap().epoch);
-        let request = ResumeSession { allow_rollback: true, epoch, host: None };
+        let request = ResumeSession { allow_rollback: true, epoch, ..Default::default() };
         client.resume_session(id, &request).await.unwrap();
         let causes = list_causes(client, id).await;
         assert!(causes.ends_with(&[EventCause::Resume, EventCause::VmRestored]), "{causes:?}");

@@ -22,6 +22,13 @@ pub struct GuestRoute {
     epoch: Option<Epoch>,
 }
 
+impl GuestRoute {
+    /// See [`Guest::is_peer_restored`].
+    pub fn is_peer_restored(&self) -> bool {
+        self.guest.is_peer_restored()
+    }
+}
+
 /// One client's handle to a session.
 #[derive(Clone)]
 pub struct RecordedSession {
@@ -62,14 +69,19 @@ impl RecordedSession {
 
     /// Resumes the session.
     pub async fn resume(&self, request: &ResumeSession) -> Result<Session, ClientError> {
-        let ResumeSession { allow_rollback, epoch, host } = request.clone();
+        let ResumeSession { allow_rollback, epoch, host, .. } = request.clone();
         let operation = Operation::Resume { allow_rollback, epoch, host };
         self.record_call(operation, self.client.resume_session(&self.id, request)).await
     }
 
     /// Resumes the session, and accepts a rollback at `epoch`.
     pub async fn roll_back(&self, epoch: Epoch) -> Result<Session, ClientError> {
-        self.resume(&ResumeSession { allow_rollback: true, epoch: Some(epoch), host: None }).await
+        self.resume(&ResumeSession {
+            allow_rollback: true,
+            epoch: Some(epoch),
+            ..Default::default()
+        })
+        .await
     }
 
     /// Starts an eviction.

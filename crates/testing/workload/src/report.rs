@@ -54,10 +54,15 @@ macro_rules! define_kinds {
 }
 
 define_kinds! {
-    /// Resume of an idle session with a stable working set, on a host other than its previous one.
+    /// Resume of an idle session with a stable working set, on a host other than its previous one,
+    /// that waited for the store or was missed.
     ColdResume = "cold_resume" [ColdResumeBind, ColdResumeAnswer],
     /// The same with a working set that changes.
     ChangingColdResume = "changing_cold_resume" [ChangingColdResumeBind, ChangingColdResumeAnswer],
+    /// Resume of an idle session with a stable working set, whose data came from another host's cache.
+    PeerResume = "peer_resume" [PeerResumeBind, PeerResumeAnswer],
+    /// The same with a working set that changes.
+    ChangingPeerResume = "changing_peer_resume" [ChangingPeerResumeBind, ChangingPeerResumeAnswer],
     /// Resume of an idle session that was never resumed before.
     FirstResume = "first_resume" [FirstResumeBind, FirstResumeAnswer],
     /// Resume of an idle session with a stable working set, on its previous host.
@@ -96,9 +101,11 @@ define_kinds! {
 
 impl LatencyKind {
     /// The classes of a return to a session without a serving VM.
-    pub const RETURNS: [Self; 8] = [
+    pub const RETURNS: [Self; 10] = [
         Self::ColdResume,
         Self::ChangingColdResume,
+        Self::PeerResume,
+        Self::ChangingPeerResume,
         Self::FirstResume,
         Self::SameHostResume,
         Self::ChangingSameHostResume,

@@ -91,9 +91,15 @@ pub(super) async fn resume_session(
     headers: HeaderMap,
     JsonBody(request): JsonBody<api::ResumeSession>,
 ) -> Result<Response, ApiError> {
-    let api::ResumeSession { allow_rollback, epoch, host } = request;
+    let api::ResumeSession { allow_rollback, epoch, host, skip_peers } = request;
     let request = ResumeRequest {
-        options: ResumeOptions { allow_rollback, epoch, host, candidates: Vec::new() },
+        options: ResumeOptions {
+            allow_rollback,
+            epoch,
+            host,
+            skips_peer: skip_peers,
+            candidates: Vec::new(),
+        },
         eviction_count: parse_eviction_count(&headers)?,
         request_id: parse_request_id(&headers)?,
     };

@@ -106,6 +106,7 @@ impl LeaseController<'_> {
                 let host = find_sender(state, &heartbeat.sender)?;
                 let update =
                     AssignmentUpdate { log, ..host.get_assignment_update(heartbeat.applied_index) };
+                let update = self.cluster.add_peer_grants(state, update);
                 if heartbeat.applied_index > update.index {
                     return Err(RequestFailure::from(Fenced::StateRestored));
                 }

@@ -6,6 +6,7 @@
 
 pub(crate) mod batches;
 pub(crate) mod bindings;
+mod peers;
 pub(crate) mod push;
 mod registration;
 mod requests;

@@ -125,8 +125,12 @@ impl OpenStream {
         let update = node.read(|state| {
             let host = find_sender(state, &self.identity).ok()?;
             let is_release = host.has_vm_released_between(sent.archived_index, archived_index);
-            (is_release || sent.applied_index < host.assignment_index())
-                .then(|| (host.get_assignment_update(sent.applied_index), is_release))
+            (is_release || sent.applied_index < host.assignment_index()).then(|| {
+                (
+                    node.add_peer_grants(state, host.get_assignment_update(sent.applied_index)),
+                    is_release,
+                )
+            })
         });
         let Some((update, is_release)) = update else { return };
         let is_awaited = is_release

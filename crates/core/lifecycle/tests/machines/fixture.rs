@@ -258,6 +258,7 @@ pub(crate) fn create_rollback(epoch: u64) -> Command {
     Command::Session(SessionCommand::Resume(
         get_session_id(),
         ResumeOptions {
+            skips_peer: false,
             allow_rollback: true,
             epoch: Some(Epoch(epoch)),
             host: None,

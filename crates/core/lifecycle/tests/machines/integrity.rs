@@ -182,7 +182,8 @@ fn retry_of_an_abandoned_rollback_prefers_the_host_that_completed_its_restore() 
         let mut fixture = create_abandoned_rollback(health);
         untried_host.into_iter().for_each(|host| fixture.register_host(host));
         let (epoch, host) = (Some(fixture.get_session().epoch()), pinned_host.map(parse_name));
-        let options = ResumeOptions { allow_rollback: true, epoch, host, candidates: Vec::new() };
+        let options =
+            ResumeOptions { allow_rollback: true, epoch, host, ..ResumeOptions::default() };
         fixture.commit(SessionCommand::Resume(get_session_id(), options, None));
         if health != Healthy && expected_host == "c" {
             fixture.report("b", create_restore_failure(RestoreFailureKind::DamagedRead));

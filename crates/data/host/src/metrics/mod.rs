@@ -73,6 +73,13 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
             "Damaged objects that were stored again from the cache",
             stats.repaired_objects,
         ),
+        ("peer_bytes", "Bytes that restores read from other hosts", stats.peer_bytes),
+        (
+            "peer_misses",
+            "Reads that had a peer, and that the object store answered",
+            stats.peer_misses,
+        ),
+        ("served_bytes", "Bytes of the cache that were sent to other hosts", stats.served_bytes),
         ("invalid_reads", "Object store reads that failed verification", stats.invalid_reads),
         ("installed_bytes", "Uncompressed bytes that restores passed to VMs", stats.restored_bytes),
     ] {

@@ -18,6 +18,8 @@ pub(crate) enum RestorePhase {
     Total,
     /// Serving one page fault from the cache.
     CacheFault,
+    /// Serving one page fault from a peer.
+    PeerFault,
     /// Serving one page fault from the store.
     StoreFault,
     /// From the end of `WorkingSet` until the VM no longer needs the store.
@@ -25,13 +27,14 @@ pub(crate) enum RestorePhase {
 }
 
 /// The label of each [`RestorePhase`].
-const PHASE_NAMES: [&str; 8] = [
+const PHASE_NAMES: [&str; 9] = [
     "manifest",
     "create_vm",
     "working_set",
     "device_state",
     "total",
     "cache_fault",
+    "peer_fault",
     "store_fault",
     "store_dependence",
 ];

@@ -141,7 +141,9 @@ async fn restore_lazily(
     assignment: &Assignment,
     snapshot: &SnapshotRef,
 ) -> Result<Arc<dyn Vm>, StartError> {
-    let open = host.engine.open_snapshot(snapshot, assignment.template.as_ref());
+    let peer = host.create_peer(assignment);
+    slot.peer.lock().clone_from(&peer);
+    let open = host.engine.open_snapshot_with_peer(snapshot, assignment.template.as_ref(), peer);
     let open = host.measure_phase(RestorePhase::Manifest, open);
     let (open_snapshot, vm, usable_bytes) =
         try_join3(open, create_vm(host, slot, assignment), host.measure_usable_bytes().map(Ok))

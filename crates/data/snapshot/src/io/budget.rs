@@ -7,6 +7,10 @@ use sandplane_runtime::Runtime;
 use sandplane_testpoint::is_bug_planted;
 
 use super::{DownloadGuard, IoClass, Permit, PrioritySemaphore};
+use crate::EngineConfig;
+
+/// Number of bulk reads from peers, and of bulk replies to peers, that share a host's link with urgent ones.
+const MAX_BULK_PEER_READS: u32 = 4;
 
 /// A VM that accepts no pages for this long is treated as stopped, and loses its reservations.
 pub(crate) const INSTALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,6 +42,25 @@ impl Budget {
     pub(crate) async fn reserve(&self, class: IoClass, bytes: u64) -> Reservation {
         let permit = self.semaphore.acquire(class, bytes.max(self.min_charge)).await;
         Reservation { permit, min_charge: self.min_charge, decode_permit: None, download: None }
+    }
+}
+
+/// Limits the bytes in transit between hosts. Bulk transfers cannot use the share of urgent ones.
+pub(crate) struct PeerBudget {
+    urgent: Budget,
+    bulk: Budget,
+}
+
+impl PeerBudget {
+    pub(crate) fn new(config: &EngineConfig) -> Self {
+        Self {
+            urgent: Budget::new(config.restore_buffer_bytes, config.max_requests),
+            bulk: Budget::new(config.prefetch_read_bytes.saturating_mul(2), MAX_BULK_PEER_READS),
+        }
+    }
+
+    pub(crate) async fn reserve(&self, class: IoClass, bytes: u64) -> Reservation {
+        if class.is_urgent() { &self.urgent } else { &self.bulk }.reserve(class, bytes).await
     }
 }
 

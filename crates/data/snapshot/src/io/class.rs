@@ -20,6 +20,12 @@ pub(crate) enum IoClass {
 }
 
 impl IoClass {
+    /// Returns the class in which a peer's read is served. `priority` is the requester's class as a number.
+    pub(crate) fn from_priority(priority: u8) -> Self {
+        let classes = [Self::Fault, Self::WorkingSet, Self::Predicted];
+        classes.into_iter().find(|&class| class as u8 == priority).unwrap_or(Self::Session)
+    }
+
     /// Returns whether a VM is blocked until the work ends.
     pub(crate) fn is_urgent(self) -> bool {
         matches!(self, Self::Fault | Self::WorkingSet)

@@ -15,7 +15,9 @@ mod window;
 
 use sandplane_runtime::{CpuWork, Runtime};
 
-pub(crate) use self::budget::{Budget, INSTALL_TIMEOUT, Reservation, hold_during_install};
+pub(crate) use self::budget::{
+    Budget, INSTALL_TIMEOUT, PeerBudget, Reservation, hold_during_install,
+};
 pub(crate) use self::class::IoClass;
 pub(crate) use self::congestion::ReadSample;
 use self::disk::DiskGate;
@@ -47,6 +49,9 @@ pub(crate) struct IoScheduler {
     /// For `downloads`. A holder of this budget may wait for `prefetch_budget`, but never the reverse.
     pub(crate) download_budget: Budget,
     pub(crate) downloads: DownloadTable,
+    /// A holder of this budget may wait for those that decode, but never the reverse.
+    pub(crate) peer_downloads: PeerBudget,
+    pub(crate) peer_replies: PeerBudget,
     prefetch_budget: Budget,
     upload_read_budget: Budget,
     urgent_cores: PrioritySemaphore,
@@ -67,6 +72,8 @@ impl IoScheduler {
             local_fault_budget: create_budget(config.restore_buffer_bytes.div_ceil(8)),
             download_budget: create_budget(config.prefetch_buffer_bytes),
             downloads: DownloadTable::default(),
+            peer_downloads: PeerBudget::new(config),
+            peer_replies: PeerBudget::new(config),
             prefetch_budget: create_budget(config.prefetch_buffer_bytes),
             upload_read_budget: create_budget(config.upload_buffer_bytes / 4),
             urgent_cores: PrioritySemaphore::new(core_count as u64),

@@ -5,6 +5,7 @@ use sandplane_testpoint::record_coverage;
 
 use super::{RangeSource, ReadTarget};
 use crate::ObjectCache;
+use crate::io::Reservation;
 use crate::store::requests::Operation;
 
 /// The cache, as one operation reads it.
@@ -21,22 +22,23 @@ impl<'a> CacheSource<'a> {
 }
 
 impl RangeSource for CacheSource<'_> {
-    async fn admit_read(&self, target: &ReadTarget) -> bool {
-        let is_cached = self.cache.contains_object(&target.key, target.range.end);
-        if is_cached {
-            self.operation.wait_for_disk().await;
+    async fn read_range(&self, target: &ReadTarget) -> Option<(Bytes, Reservation)> {
+        let operation = self.operation;
+        if !self.cache.contains_object(&target.key, target.range.end) {
+            return None;
         }
-        is_cached
+        operation.wait_for_disk().await;
+        let reservation =
+            operation.reserve_local_buffer(target, operation.reserve_decode_buffer(target)).await;
+        let data =
+            self.cache.read_range(operation.class, &target.key, target.range.clone()).await?;
+        Some((data, reservation))
     }
 
-    async fn read_range(&self, target: &ReadTarget) -> Option<Bytes> {
-        self.cache.read_range(self.operation.class, &target.key, target.range.clone()).await
-    }
-
-    fn record_read(&self, byte_count: u64, is_valid: bool) {
+    fn record_read(&self, _: &ReadTarget, data: Bytes, is_valid: bool) {
         if is_valid {
             record_coverage("cache_read_valid");
-            self.operation.engine.stats.lock().cached_bytes += byte_count;
+            self.operation.engine.stats.lock().cached_bytes += data.len() as u64;
         } else {
             record_coverage("cache_read_invalid");
         }

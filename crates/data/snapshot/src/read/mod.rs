@@ -1,6 +1,7 @@
-//! Verified reads of a byte range: from a copy if one is valid, and otherwise from the store.
+//! Verified reads of a byte range: from the cache, a peer or the store, whichever first has a valid copy.
 
 mod cache;
+mod peer;
 mod store;
 
 use std::ops::Range;
@@ -11,6 +12,7 @@ use sandplane_lifecycle::SnapshotOrigin;
 use sandplane_runtime::CpuWork;
 
 use self::cache::CacheSource;
+pub use self::peer::{Peer, PeerClient};
 use crate::RestoreError;
 use crate::format::{FormatError, Hash, hash_bytes};
 use crate::io::{IoClass, Reservation};
@@ -29,14 +31,11 @@ pub(crate) struct ReadTarget {
 /// Holds unverified copies of stored objects. Its miss or wrong answer says nothing about the object,
 /// so the store, whose answers are evidence of corruption, is not one.
 trait RangeSource {
-    /// Waits until the source admits a read of `target`. Returns `false` if it lacks the range.
-    async fn admit_read(&self, target: &ReadTarget) -> bool;
+    /// Returns the bytes of `target` and the memory to decode them, or `None` for any failure.
+    async fn read_range(&self, target: &ReadTarget) -> Option<(Bytes, Reservation)>;
 
-    /// Returns the bytes of `target`, or `None` for any failure.
-    async fn read_range(&self, target: &ReadTarget) -> Option<Bytes>;
-
-    /// Records whether a read of `byte_count` bytes has passed its verification.
-    fn record_read(&self, byte_count: u64, is_valid: bool);
+    /// Records whether `data`, a result of [`Self::read_range`], has passed its verification.
+    fn record_read(&self, target: &ReadTarget, data: Bytes, is_valid: bool);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +75,10 @@ impl Operation<'_> {
         if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
             return Ok(output);
         }
-        self.read_from_store(target, decode).await
+        match self.peer.as_ref().filter(|_| target.writer.get_session().is_some()) {
+            Some(peer) => Box::pin(self.read_from_peer_or_store(peer, &target, decode)).await,
+            None => self.read_from_store(&target, decode).await,
+        }
     }
 
     /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.
@@ -92,25 +94,19 @@ impl Operation<'_> {
             let result = self.decode_download(target, data, reservation, decode).await;
             return result.inspect_err(|_| self.record_invalid_read(&target.key)).ok();
         }
-        self.read_copy(CacheSource::new(self)?, target, decode).await
+        self.read_copy(&CacheSource::new(self)?, target, decode).await
     }
 
     /// Reads and decodes `target` from `source`. A failure is only a miss.
     async fn read_copy<T: Send + 'static>(
         &self,
-        source: impl RangeSource,
+        source: &impl RangeSource,
         target: &ReadTarget,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Option<(T, Reservation)> {
-        if !source.admit_read(target).await {
-            return None;
-        }
-        let reservation =
-            self.reserve_local_buffer(target, self.reserve_decode_buffer(target)).await;
-        let data = source.read_range(target).await?;
-        let byte_count = data.len() as u64;
-        let result = self.decode_bytes(target, data, reservation, decode).await;
-        source.record_read(byte_count, result.is_ok());
+        let (data, reservation) = source.read_range(target).await?;
+        let result = self.decode_bytes(target, data.clone(), reservation, decode).await;
+        source.record_read(target, data, result.is_ok());
         result.ok()
     }
 

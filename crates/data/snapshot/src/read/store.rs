@@ -22,7 +22,7 @@ impl Operation<'_> {
     /// operation stalls.
     pub(super) async fn read_from_store<T: Send + 'static>(
         &self,
-        target: ReadTarget,
+        target: &ReadTarget,
         decode: Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), RestoreError> {
         let mut backoff = self.engine.create_backoff();
@@ -31,7 +31,7 @@ impl Operation<'_> {
         let mut failed_reads = FailedReads::default();
         loop {
             let ReadFailure { defect, is_throttled, mut cause } =
-                match self.read_once(&target, &decode).await {
+                match self.read_once(target, &decode).await {
                     Ok(output) => {
                         self.record_progress();
                         return Ok(output);
@@ -55,7 +55,7 @@ impl Operation<'_> {
                 let mut is_corrupt = is_bug_planted("r15_one_invalid_read_is_corruption");
                 if observation_count == REQUIRED_OBSERVATIONS {
                     observation_count = 0;
-                    let verdict = self.confirm_defect(&target, defect).await?;
+                    let verdict = self.confirm_defect(target, defect).await?;
                     is_marker_missing = verdict.is_none();
                     is_corrupt |= verdict == Some(true);
                 }

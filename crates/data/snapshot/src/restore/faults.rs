@@ -30,6 +30,8 @@ pub enum ServedFault {
     /// [`PageLoader::read_ahead`].
     #[default]
     Cache,
+    /// A read that went to a responsive peer first. The missing pages around it came with it.
+    Peer,
     /// The store. The missing pages around it came in the same read.
     Store,
 }
@@ -60,11 +62,14 @@ impl PageLoader {
     /// Installs the page of `fault`.
     pub async fn serve_fault(&self, fault: PageFault) -> Result<ServedFault, RestoreError> {
         let (address, pack, frame) = self.plan_fault(fault)?;
-        let operation = Operation::for_class(&self.engine, IoClass::Fault);
+        let operation = self.create_operation(IoClass::Fault);
         if self.load_cached_range(&operation, &pack, &frame).await? {
             return Ok(ServedFault::Cache);
         }
-        if self.store_fault_count.fetch_add(1, Ordering::Relaxed) >= PROMOTION_FAULT_COUNT - 1 {
+        let expects_peer = operation.expects_peer_read(&pack.writer);
+        if !expects_peer
+            && self.store_fault_count.fetch_add(1, Ordering::Relaxed) >= PROMOTION_FAULT_COUNT - 1
+        {
             self.promote();
             self.engine.io.window.pace_repeated_fault().await;
         }
@@ -74,7 +79,7 @@ impl PageLoader {
             Err(RestoreError::Corrupt(_)) => self.load_range(&operation, &pack, &frame, None).await,
             result => result,
         }?;
-        Ok(ServedFault::Store)
+        Ok(if expects_peer { ServedFault::Peer } else { ServedFault::Store })
     }
 
     /// Installs the missing pages around that of `fault` if they are cached. No guest waits for it.

@@ -17,13 +17,13 @@ use super::faults::ReadAround;
 use super::install::InstallQueue;
 use super::source::PageSource;
 use super::tiers::Tier;
-use crate::RestoreError;
 use crate::engine::Shared;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::pack::FrameRead;
 use crate::io::{IoClass, PrioritySemaphore, Signal, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
+use crate::{Peer, RestoreError};
 
 /// A background load decodes at most this many full-size cached reads ahead of its installs. More
 /// would only take cores from the guest's first requests.
@@ -46,6 +46,7 @@ pub struct PageLoader {
     pub(super) source: Arc<PageSource>,
     pub(super) pager: Arc<dyn Pager>,
     pub(super) geometry: Geometry,
+    pub(super) peer: Option<Arc<Peer>>,
     /// A superset of the VM's missing pages. A page leaves it only once it is installed.
     pub(super) missing_pages: Mutex<RoaringBitmap>,
     pub(super) read_around: Mutex<ReadAround>,
@@ -75,6 +76,7 @@ impl PageLoader {
             source,
             pager,
             geometry,
+            peer: None,
             missing_pages,
             read_around: Mutex::default(),
             store_fault_count: AtomicU32::new(0),
@@ -85,6 +87,11 @@ impl PageLoader {
             promotion_request: Signal::default(),
             has_started: false.into(),
         }
+    }
+
+    /// Starts an operation of `class` that reads the cache, the peer and the store.
+    pub(super) fn create_operation(&self, class: IoClass) -> Operation<'_> {
+        Operation::for_class(&self.engine, class).with_peer(self.peer.clone())
     }
 
     /// Returns the snapshot from which pages are read.
@@ -191,7 +198,7 @@ impl PageLoader {
         let decode_bytes = MAX_DECODED_READS * u64::from(config.prefetch_read_bytes);
         let decode_limit = Arc::new(PrioritySemaphore::new(decode_bytes));
         let create_operation = |tier: &Tier| {
-            let mut operation = Operation::for_class(&self.engine, tier.class);
+            let mut operation = self.create_operation(tier.class);
             operation.promotion = promotion.clone();
             operation.decode_limit = Some(decode_limit.clone());
             match scope {

@@ -14,6 +14,7 @@ mod template_copy;
 mod tiers;
 mod working_set;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -33,7 +34,7 @@ use crate::format::vm_origin::{decode_vm_origin, encode_vm_origin};
 use crate::io::IoClass;
 use crate::stats::GaugeGuard;
 use crate::store::requests::Operation;
-use crate::{RestoreError, SnapshotEngine};
+use crate::{Peer, RestoreError, SnapshotEngine};
 
 /// A snapshot whose manifest has been read, and whose working set is on its way.
 pub struct OpenSnapshot {
@@ -41,7 +42,9 @@ pub struct OpenSnapshot {
     manifest: Manifest,
     manifest_copy: Option<Bytes>,
     source: PageSource,
-    fetch: WorkingSetFetch,
+    /// `None` if the peer has supplied the manifest.
+    fetch: Option<WorkingSetFetch>,
+    peer: Option<Arc<Peer>>,
     lineage: Option<SessionLineage>,
 }
 
@@ -66,12 +69,36 @@ impl SnapshotEngine {
         snapshot: &SnapshotRef,
         expected_template: Option<&SnapshotRef>,
     ) -> Result<OpenSnapshot, RestoreError> {
+        self.open_snapshot_with_peer(snapshot, expected_template, None).await
+    }
+
+    /// Like [`Self::open_snapshot`], but the restore reads from `peer` what that has. The working set then
+    /// follows the manifest, unless the store is asked for the manifest.
+    pub async fn open_snapshot_with_peer(
+        &self,
+        snapshot: &SnapshotRef,
+        expected_template: Option<&SnapshotRef>,
+        peer: Option<Arc<Peer>>,
+    ) -> Result<OpenSnapshot, RestoreError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
         self.shared.remove_outdated_cache_files(snapshot);
-        let fetch = WorkingSetFetch::start(&self.shared, snapshot);
-        let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
-        let manifest = std::pin::pin!(operation.read_source_manifest(snapshot, None));
-        let template = std::pin::pin!(operation.read_template(expected_template, None));
+        let operation =
+            Operation::for_class(&self.shared, IoClass::WorkingSet).with_peer(peer.clone());
+        let mut fetch = None;
+        let read_manifest = async {
+            let start_fetch = async {
+                if let Some(peer) = &peer {
+                    peer.first_fallback.wait_until_set().await;
+                    peer.record_urgent_miss();
+                }
+                fetch = Some(WorkingSetFetch::start(&self.shared, snapshot));
+                future::pending().await
+            };
+            let read = operation.read_source_manifest(snapshot, None);
+            future::select(pin!(start_fetch), pin!(read)).await.factor_first().0
+        };
+        let manifest = Box::pin(read_manifest);
+        let template = pin!(operation.read_template(expected_template, None));
         let (manifest, manifest_copy) = match future::select(manifest, template).await {
             Either::Left((manifest, template)) => {
                 let (manifest, copy) = manifest?;
@@ -90,6 +117,7 @@ impl SnapshotEngine {
             manifest_copy,
             source,
             fetch,
+            peer,
             lineage: None,
         })
     }
@@ -193,7 +221,9 @@ impl OpenSnapshot {
         geometry: Geometry,
     ) -> Result<(Arc<PageLoader>, BoxFuture<'static, Result<Bytes, RestoreError>>), RestoreError>
     {
-        let Self { engine: SnapshotEngine { shared }, manifest, source, fetch, lineage, .. } = self;
+        let Self {
+            engine: SnapshotEngine { shared }, manifest, source, fetch, peer, lineage, ..
+        } = self;
         let _gauge = GaugeGuard::new(&shared.stats, |stats| &mut stats.restores_in_flight);
         manifest.check_fit(geometry).map_err(|cause| {
             let key = shared.keys.format_manifest_key(&source.snapshot);
@@ -204,13 +234,14 @@ impl OpenSnapshot {
         let missing = MissingPages { pages, source: encode_vm_origin(&origin) };
         pager.mark_missing(missing).await.map_err(RestoreError::Writer)?;
         let mut loader = PageLoader::new(shared.clone(), source.into(), pager, geometry);
+        loader.peer = peer;
         let packs = loader.claim_working_set();
         let loader = Arc::new(loader);
         let installer = loader.clone();
         let install = async move {
             let stats = &installer.engine.stats;
             let _gauge = GaugeGuard::new(stats, |stats| &mut stats.restores_in_flight);
-            installer.load_working_set(packs, &fetch).await.map(|()| manifest.device_state)
+            installer.load_working_set(packs, fetch).await.map(|()| manifest.device_state)
         };
         Ok((loader, install.boxed()))
     }

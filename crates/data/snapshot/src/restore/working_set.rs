@@ -1,10 +1,11 @@
 //! Loading the working set. The reads of its packs are sent before the manifest says what they contain.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{Shared as SharedFuture, join_all};
+use futures::future::{Either, Shared as SharedFuture, join_all, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
@@ -135,13 +136,36 @@ impl PageLoader {
         packs
     }
 
-    /// Installs `packs`, the result of [`Self::claim_working_set`].
+    /// Installs `packs`, the result of [`Self::claim_working_set`]. Without a `fetch` they come from the
+    /// peer, until one of its reads turns to the store.
     pub(super) async fn load_working_set(
+        &self,
+        mut packs: Vec<PackPages>,
+        fetch: Option<WorkingSetFetch>,
+    ) -> Result<(), RestoreError> {
+        if let Some(peer) = self.peer.as_ref().filter(|_| fetch.is_none()) {
+            let no_fetch = WorkingSetFetch::default();
+            let load = pin!(self.install_working_set_packs(packs.clone(), &no_fetch));
+            if let Either::Right((result, _)) =
+                select(pin!(peer.first_fallback.wait_until_set()), load).await
+            {
+                return result;
+            }
+            peer.record_urgent_miss();
+            let missing_pages = self.missing_pages.lock();
+            packs = packs.iter().filter_map(|pack| pack.select_pages(&missing_pages)).collect();
+        }
+        let fetch =
+            fetch.unwrap_or_else(|| WorkingSetFetch::start(&self.engine, &self.source.snapshot));
+        self.install_working_set_packs(packs, &fetch).await
+    }
+
+    async fn install_working_set_packs(
         &self,
         packs: Vec<PackPages>,
         fetch: &WorkingSetFetch,
     ) -> Result<(), RestoreError> {
-        let operation = Operation::for_class(&self.engine, IoClass::WorkingSet);
+        let operation = self.create_operation(IoClass::WorkingSet);
         let batch_size = (self.engine.config.urgent_batch_bytes / self.geometry.page_bytes).max(1);
         let split_pack = |pack: PackPages| {
             split_batches(pack.pages.clone(), batch_size)

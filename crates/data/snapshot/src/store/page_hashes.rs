@@ -1,9 +1,10 @@
 //! Reading the page hashes of a pack's index, against which each restored page is checked.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{maybe_done, select, try_join};
 use parking_lot::Mutex;
 use sandplane_runtime::CpuWork;
 
@@ -125,12 +126,21 @@ impl Operation<'_> {
         if hashes.is_none() && target.range.start > 0 {
             let is_cached =
                 self.cache.is_some_and(|it| it.contains_object(&target.key, target.range.end));
-            let needs_fetch = self.class.is_urgent() && fetched_data.is_none() && !is_cached;
+            let mut needs_fetch = self.class.is_urgent() && fetched_data.is_none() && !is_cached;
+            let mut load = pin!(maybe_done(self.load_page_hashes(source, None)));
+            if let Some(peer) = self.peer.as_ref().filter(|_| needs_fetch) {
+                // A second round trip to a peer costs less than one to the store.
+                select(pin!(peer.wait_until_unexpected(&target.writer)), load.as_mut()).await;
+                needs_fetch = load.as_mut().output_mut().is_none();
+            }
+            let load = async {
+                load.as_mut().await;
+                load.take_output().expect("the load has completed")
+            };
             // A VM that waits for the range does not wait for a second round trip.
             let fetch =
                 async { Ok(if needs_fetch { self.fetch_range(&target).await } else { None }) };
-            let (loaded_hashes, fetched) =
-                try_join(self.load_page_hashes(source, None), fetch).await?;
+            let (loaded_hashes, fetched) = try_join(load, fetch).await?;
             hashes = Some(loaded_hashes);
             if let Some((data, reservation)) = fetched {
                 (fetched_data, _reservation) = (Some(data), Some(reservation));
@@ -145,6 +155,9 @@ impl Operation<'_> {
         let length = target.range.end - target.range.start;
         let reservation = self.engine.io.working_set_budget.reserve(self.class, length).await;
         let data = self.get_range(&target.key, target.range.clone()).await.ok()?;
+        if let Some(peer) = self.peer.as_ref().filter(|_| target.writer.get_session().is_some()) {
+            peer.record_urgent_miss();
+        }
         Some((data, reservation))
     }
 

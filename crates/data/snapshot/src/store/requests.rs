@@ -11,13 +11,14 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use sandplane_lifecycle::SnapshotOrigin;
 use sandplane_runtime::{Backoff, CpuWork, Instant, PutObserver, StoreError};
 use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
 use crate::io::{BulkQueue, BulkSlot, IoClass, PrioritySemaphore, ReadSample, Reservation, Signal};
 use crate::marker::MISSING_MARKER;
-use crate::{ObjectCache, StallError};
+use crate::{ObjectCache, Peer, StallError};
 
 #[derive(Default)]
 struct Progress {
@@ -47,6 +48,8 @@ pub(crate) struct Operation<'a> {
     pub(crate) decode_limit: Option<Arc<PrioritySemaphore>>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
+    /// The host that it reads before the store. Only the loads of a VM have one.
+    pub(crate) peer: Option<Arc<Peer>>,
     /// Whether an object that stays unreadable while the store answers counts as damaged. It is set
     /// only where the result is that a VM stores its pages again, or where a VM has failed to.
     pub(crate) rejects_unreadable_objects: bool,
@@ -70,6 +73,7 @@ impl<'a> Operation<'a> {
             promotion: Arc::default(),
             decode_limit: None,
             cache: None,
+            peer: None,
             rejects_unreadable_objects: false,
             is_speculative: false,
             window_admission: tokio::sync::Mutex::new(()),
@@ -99,6 +103,16 @@ impl<'a> Operation<'a> {
     /// Makes the operation read through the cache.
     pub(crate) fn with_cache(self) -> Self {
         Self { cache: self.engine.cache.as_ref(), ..self }
+    }
+
+    /// Makes the operation try `peer` before the store.
+    pub(crate) fn with_peer(self, peer: Option<Arc<Peer>>) -> Self {
+        Self { peer, ..self }
+    }
+
+    /// Returns whether an uncached object of `writer` will probably come from a peer.
+    pub(crate) fn expects_peer_read(&self, writer: &SnapshotOrigin) -> bool {
+        self.peer.as_ref().is_some_and(|peer| peer.is_expected_to_serve(writer))
     }
 
     pub(crate) async fn reserve_read_buffer(&self, bytes: u64) -> Reservation {

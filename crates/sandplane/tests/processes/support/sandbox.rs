@@ -125,7 +125,7 @@ impl Sandbox {
     /// Resumes with `allow_rollback` at the current epoch.
     pub(crate) async fn accept_rollback(&mut self) {
         let epoch = Some(self.fetch_session().await.epoch);
-        self.resume_with(ResumeSession { allow_rollback: true, epoch, host: None }).await;
+        self.resume_with(ResumeSession { allow_rollback: true, epoch, ..Default::default() }).await;
     }
 
     pub(crate) async fn resume_with(&mut self, request: ResumeSession) {

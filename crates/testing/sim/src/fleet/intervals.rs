@@ -136,7 +136,7 @@ impl Scenario {
                     && host_fault_starts.iter().any(|start| earlier_times.contains(start))
             };
             let is_member = |resume: &&TimedReturn<'_>| {
-                resume.measured.kind == LatencyKind::ColdResume
+                matches!(resume.measured.kind, LatencyKind::ColdResume | LatencyKind::PeerResume)
                     && was_open(resume, interval)
                     && (interval.recoverable_at.is_some()
                         || !outages.iter().any(|outage| was_open(resume, outage)))

@@ -109,6 +109,8 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
 /// fault loads what would take many, so it would understate those.
 const LATENCY_CLASSES: &[(&str, LatencyKind, bool)] = &[
     ("cold_resume", LatencyKind::ColdResume, false),
+    ("peer_resume", LatencyKind::PeerResume, false),
+    ("changing_peer_resume", LatencyKind::ChangingPeerResume, true),
     ("cached_resume", LatencyKind::SameHostResume, false),
     ("changing_resume", LatencyKind::ChangingColdResume, true),
     ("changing_cached_resume", LatencyKind::ChangingSameHostResume, true),

@@ -17,7 +17,7 @@ use sandplane_workload::DataScale;
 use sandplane_workload::file::{COORDINATOR_COUNT, Content};
 
 use super::Scenario;
-use super::store_costs::{MAX_SEQUENTIAL_BYTES, PackCostModel};
+use super::store_costs::{MAX_SEQUENTIAL_BYTES, PackCostModel, count_full_bytes};
 use crate::{Cluster, ClusterConfig};
 
 /// The largest `bytes_per_page` of fine pages.
@@ -211,6 +211,14 @@ impl<'a> Scale<'a> {
         let (world, workload) = (cluster.world(), &self.scenario.workload);
         let mut model = PackCostModel::new(world, workload, profile, self.data.bytes_per_page);
         let is_scaled = self.is_scaled();
+        if is_scaled {
+            let (store, workload, bytes_per_page) =
+                (cluster.store().clone(), workload.clone(), self.data.bytes_per_page);
+            cluster.get_peer_links().set_cost_model(move |key, range| {
+                let object = store.get_object(key).unwrap_or_default();
+                count_full_bytes(&workload, bytes_per_page, key, &object, range)
+            });
+        }
         cluster.store().set_cost_model(move |transfer| match is_scaled {
             true => model.compute_cost(transfer),
             false => TransferCost::from_bytes(transfer.range.len() as u64),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
@@ -94,6 +95,19 @@ impl PackCostModel {
         let connection_count = NonZeroU32::new(connection_count).unwrap_or(NonZeroU32::MIN);
         TransferCost { delay, connection_count, ..cost }
     }
+}
+
+/// Returns the stored bytes that `range` of `object`, whose key is `key`, stands for.
+pub(super) fn count_full_bytes(
+    workload: &Workload,
+    bytes_per_page: u64,
+    key: &str,
+    object: &[u8],
+    range: Range<usize>,
+) -> u64 {
+    let page_count = measure_pack_range(object, range.clone()).unwrap_or(0.0);
+    let ratio = find_content(workload, key).compression_ratio.get();
+    ((page_count * bytes_per_page as f64 / ratio) as u64).max(range.len() as u64)
 }
 
 /// Returns how well the data of the session or template in `key` compresses.

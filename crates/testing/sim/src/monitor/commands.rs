@@ -39,6 +39,7 @@ impl Monitor {
         log.insert(index, checksum);
         self.record_metrics(|recorder, _| recorder.observe_term(term));
 
+        self.report_result(None, self.check_damage_evidence(&command));
         let previous_state = committed.clone();
         let described = self.timeline.is_enabled().then(|| describe_command(&command));
         let rollback_epoch = match &command {

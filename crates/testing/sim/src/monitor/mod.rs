@@ -14,6 +14,7 @@ mod leases;
 mod network;
 mod objects;
 mod paging;
+mod peers;
 mod pins;
 mod preloaded;
 mod recovery;
@@ -84,6 +85,7 @@ pub(crate) struct Monitor {
     pub(crate) endless_fault_starts: Mutex<BTreeMap<usize, Duration>>,
     world: World,
     store: SimStore,
+    wrong_store: SimStore,
     vm_machines: Vec<VmMachine>,
     host_disks: Vec<sandplane_runtime_sim::SimDisk>,
     page_bytes: u32,
@@ -141,6 +143,7 @@ impl Monitor {
         world: &World,
         config: &ClusterConfig,
         store: &SimStore,
+        wrong_store: &SimStore,
         vm_processes: &[Process],
         timeline: Timeline,
     ) -> Arc<Self> {
@@ -187,6 +190,7 @@ impl Monitor {
                 leases: Mutex::new(LeaseMonitor::new(config)),
                 world: world.clone(),
                 store: store.clone(),
+                wrong_store: wrong_store.clone(),
                 vm_machines: (1..).zip(vm_processes).map(create_vm_machine).collect(),
                 host_disks: vm_processes.iter().map(|process| process.machine().disk()).collect(),
                 page_bytes: config.page_bytes,

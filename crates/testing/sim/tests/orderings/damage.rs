@@ -176,7 +176,7 @@ fn roll_back_to_damaged_snapshot(planted_bug: Option<&'static str>, store: Verif
             let request = ResumeSession {
                 allow_rollback: true,
                 epoch: Some(session.unwrap().epoch),
-                host: None,
+                ..Default::default()
             };
             let correct_endpoint = async {
                 script.sleep(Duration::from_secs(10)).await;

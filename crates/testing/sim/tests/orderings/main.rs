@@ -15,6 +15,7 @@ mod loading;
 mod moves;
 mod node_loss;
 mod page_faults;
+mod peers;
 mod pins;
 mod pressure;
 mod refusals;

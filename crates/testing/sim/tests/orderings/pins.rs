@@ -18,6 +18,8 @@ const DAMAGE: ObjectDamage = ObjectDamage::InvertedByte(2000);
 fn create_pinning_config() -> ClusterConfig {
     let mut config = create_config();
     config.engine.pins_packs = true;
+    // A resume on another host must meet the damage in the store.
+    config.engine.peer_hedge_delay = None;
     // The final snapshot would otherwise copy its inherited page into a working-set pack.
     (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (0, 0);
     config

@@ -36,7 +36,7 @@ async fn read_first_bytes(script: &Script, id: &SessionId) -> Option<u8> {
 
 async fn read_after_rollback(script: &Script, id: &SessionId) -> Option<u8> {
     let epoch = Some(script.client.get_session(id).await.unwrap().epoch);
-    let request = ResumeSession { allow_rollback: true, epoch, host: None };
+    let request = ResumeSession { allow_rollback: true, epoch, ..Default::default() };
     script.client.resume_session(id, &request).await.ok()?;
     read_first_bytes(script, id).await
 }

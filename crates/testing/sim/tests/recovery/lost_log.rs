@@ -627,7 +627,7 @@ fn time_in_which_registrations_are_refused_does_not_count_as_silence() {
 /// Requests a rollback, and disconnects before its VM starts. Returns after the rollback has ended.
 async fn abandon_rollback(script: &Script) {
     let (cluster, epoch) = (&script.cluster, Some(script.get_session().await.epoch));
-    let request = ResumeSession { allow_rollback: true, epoch, host: None };
+    let request = ResumeSession { allow_rollback: true, epoch, ..Default::default() };
     cluster.world().network().configure(|config| config.cancel_probability = 1.0);
     cluster.set_paused(Node::Host(2), true, false);
     let resume = script.client.resume_session(&script.id, &request);

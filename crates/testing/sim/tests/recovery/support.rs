@@ -165,7 +165,7 @@ impl Script {
 
     pub(crate) async fn accept_rollback(&self) -> Result<Session, ClientError> {
         let epoch = Some(self.get_session().await.epoch);
-        let request = ResumeSession { allow_rollback: true, epoch, host: None };
+        let request = ResumeSession { allow_rollback: true, epoch, ..Default::default() };
         self.client.resume_session(&self.id, &request).await
     }
 

@@ -134,8 +134,10 @@ pub struct Activity {
     pub checkpoint_share: Share,
     /// Share of the work periods that end with an eviction.
     pub evict_share: Share,
-    /// Share of the resumes that are pinned to a host other than the previous one.
+    /// Share of the resumes that are pinned to a host other than the previous one, and read from no peer.
     pub cold_share: Share,
+    /// Share of the other resumes that are pinned to such a host.
+    pub peer_share: Share,
     /// Whether a session accepts a required rollback. Otherwise its requests fail.
     pub accepts_rollback: bool,
 }
@@ -150,6 +152,7 @@ impl Default for Activity {
             checkpoint_share: Share(0.0),
             evict_share: Share(0.0),
             cold_share: Share(0.0),
+            peer_share: Share(0.0),
             accepts_rollback: false,
         }
     }

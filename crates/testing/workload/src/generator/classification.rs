@@ -40,6 +40,8 @@ pub(super) struct FirstAnswer {
     /// Of the binding that the load had before.
     pub(super) previous_epoch: Epoch,
     pub(super) is_on_previous_host: bool,
+    /// Whether its host reported that a peer had supplied the data.
+    pub(super) is_peer_restored: bool,
     /// `None` if only the history can tell.
     pub(super) known_state: Option<FoundState>,
     /// What the schedule implies. It is used if the history cannot be read.
@@ -77,6 +79,10 @@ impl Generator {
             (FoundState::Idle, ..) if is_first => LatencyKind::FirstResume,
             (FoundState::Idle, true, false) => LatencyKind::SameHostResume,
             (FoundState::Idle, true, true) => LatencyKind::ChangingSameHostResume,
+            (FoundState::Idle, false, false) if answer.is_peer_restored => LatencyKind::PeerResume,
+            (FoundState::Idle, false, true) if answer.is_peer_restored => {
+                LatencyKind::ChangingPeerResume
+            }
             (FoundState::Idle, false, false) => LatencyKind::ColdResume,
             (FoundState::Idle, false, true) => LatencyKind::ChangingColdResume,
         };

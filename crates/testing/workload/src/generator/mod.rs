@@ -126,7 +126,9 @@ impl Generator {
     pub(crate) async fn run(self: &Arc<Self>, start: Instant) {
         let runtime = &self.context.runtime;
         let classes = &self.population.workload.classes;
-        let pins_resumes = classes.iter().any(|class| class.activity.cold_share.0 > 0.0);
+        let pins_resumes = classes
+            .iter()
+            .any(|class| class.activity.cold_share.0 + class.activity.peer_share.0 > 0.0);
         let _host_refresh = pins_resumes.then(|| runtime.spawn(self.clone().refresh_hosts(start)));
         let mut tasks = stream::FuturesUnordered::new();
         // After a warm-up, the hosts evict the sessions whose initial wait reaches `idle_timeout`.

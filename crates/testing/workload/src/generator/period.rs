@@ -212,8 +212,12 @@ impl SessionDriver<'_> {
         }
         let (previous_epoch, previous_host) = (self.state.epoch, self.state.host.clone());
         let mut attempt = self.start_attempt(origin + period.start);
-        attempt.host_choice =
-            class.activity.cold_share.draw(rng).then_some(rng.random::<u32>() as usize);
+        attempt.skips_peers = class.activity.cold_share.draw(rng);
+        let host_choice = rng.random::<u32>() as usize;
+        // Workloads without this share keep their random numbers.
+        let peer_share = class.activity.peer_share;
+        let is_pinned = attempt.skips_peers || (peer_share.0 > 0.0 && peer_share.draw(rng));
+        attempt.host_choice = is_pinned.then_some(host_choice);
         runtime.sleep_until(origin + period.start).await;
 
         let start_time = runtime.wall_time();
@@ -227,6 +231,8 @@ impl SessionDriver<'_> {
             bind_latency: attempt.bind_latency,
             previous_epoch,
             is_on_previous_host: !has_same_vm && self.state.host == previous_host,
+            is_peer_restored: result.is_ok()
+                && self.state.route.as_ref().is_some_and(|route| route.is_peer_restored()),
             known_state: match was_idle {
                 true => Some(FoundState::Idle),
                 false => (has_same_vm && result.is_ok()).then_some(FoundState::Running),

@@ -88,6 +88,8 @@ pub(super) struct Attempt {
     pub(super) verification_time: Duration,
     /// Selects the host of the next resume, if it is pinned.
     pub(super) host_choice: Option<usize>,
+    /// Whether its resumes ask for no peer.
+    pub(super) skips_peers: bool,
     /// The latency up to the response of the first resume.
     pub(super) bind_latency: Option<Duration>,
 }
@@ -95,7 +97,14 @@ pub(super) struct Attempt {
 impl Attempt {
     pub(super) fn new(start: Instant, timeout: Duration) -> Self {
         let (verification_time, deadline) = (Duration::ZERO, start + timeout);
-        Self { start, deadline, verification_time, host_choice: None, bind_latency: None }
+        Self {
+            start,
+            deadline,
+            verification_time,
+            host_choice: None,
+            skips_peers: false,
+            bind_latency: None,
+        }
     }
 
     pub(super) fn get_remaining_time(&self, now: Instant) -> Duration {
@@ -343,8 +352,8 @@ impl SessionDriver<'_> {
             second.iter().chain(first).find(|host| Some(*host) != self.state.host.as_ref()).cloned()
         });
         let activity = &self.generator.population.get_class(self.index).activity;
-        let session = match self.session.resume(&ResumeSession { host, ..Default::default() }).await
-        {
+        let request = ResumeSession { host, skip_peers: attempt.skips_peers, ..Default::default() };
+        let session = match self.session.resume(&request).await {
             Err(error)
                 if activity.accepts_rollback
                     && error.code() == Some(ErrorCode::RollbackRequired) =>

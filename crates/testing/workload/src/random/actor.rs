@@ -272,10 +272,19 @@ impl<'a> Actor<'a> {
         let allow_rollback = epoch.is_some() && self.rng.random_bool(0.6);
         let rollback_epoch = self.update_notes(target, |notes| notes.rollback_epoch);
         if let Some(epoch) = rollback_epoch.filter(|_| self.rng.random_bool(STALE_PROBABILITY)) {
-            return ResumeSession { allow_rollback: true, epoch: Some(epoch), host: None };
+            return ResumeSession {
+                allow_rollback: true,
+                epoch: Some(epoch),
+                ..Default::default()
+            };
         }
         let host = self.load.state.lock().hosts.choose(&mut self.rng).cloned();
-        ResumeSession { allow_rollback, epoch, host: host.filter(|_| self.rng.random_bool(0.25)) }
+        ResumeSession {
+            allow_rollback,
+            epoch,
+            host: host.filter(|_| self.rng.random_bool(0.25)),
+            ..Default::default()
+        }
     }
 
     fn choose_range(&mut self) -> ByteRange {

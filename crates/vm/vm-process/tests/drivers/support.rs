@@ -41,6 +41,7 @@ pub(crate) fn create_snapshot_id(sequence: u64) -> SnapshotId {
 fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
     let now = read_boot_clock();
     let assignment = Assignment {
+        peer: None,
         is_verification_required: false,
         early_idle_time: None,
         session: key.session.clone(),

@@ -156,6 +156,7 @@ impl Session {
         self.starting = Some(Box::new(StartingVm {
             pinned_host: previous_vm.pinned_host.clone(),
             rollback_epoch: previous_vm.rollback_epoch,
+            skips_peer: previous_vm.skips_peer,
             ..StartingVm::from_required(create_placement(self, host))
         }));
     }

@@ -261,6 +261,9 @@ pub struct ResumeOptions {
     /// The only host on which a new VM may start.
     #[tag(3)]
     pub host: Option<HostId>,
+    /// A new VM reads nothing from another host's cache.
+    #[tag(11)]
+    pub skips_peer: bool,
     /// The hosts for a new VM, as ranked by the proposer.
     #[tag(10)]
     pub candidates: Vec<Candidate>,

@@ -141,6 +141,9 @@ pub(crate) struct StartingVm {
     /// The epoch at which a client accepted the rollback that this VM carries out.
     #[tag(5)]
     pub(crate) rollback_epoch: Option<Epoch>,
+    /// See [`ResumeOptions::skips_peer`](crate::ResumeOptions::skips_peer).
+    #[tag(6)]
+    pub(crate) skips_peer: bool,
 }
 
 /// Whether the coordinator is in contact with an activated VM.
@@ -474,6 +477,7 @@ impl Session {
                     _ => self.get_run_index(),
                 },
                 is_save_unarchived: self.is_save_unarchived(),
+                peer: None,
             };
             (&placement.host, assignment)
         })

@@ -99,6 +99,11 @@ impl Transaction<'_> {
                 self.return_to_unsavable_vm(session);
             }
         }
+        if let (ResumePlan::Restore | ResumePlan::RollBack, Some(vm)) =
+            (plan, &mut session.starting)
+        {
+            vm.skips_peer = options.skips_peer;
+        }
         Ok(())
     }
 

@@ -95,6 +95,9 @@ impl Paging {
             loading_faults.remove(&fault);
             match result {
                 Ok(None) => {}
+                Ok(Some(ServedFault::Peer)) => {
+                    self.host.record_phase(RestorePhase::PeerFault, started_at)
+                }
                 Ok(Some(ServedFault::Store)) => {
                     self.host.record_phase(RestorePhase::StoreFault, started_at);
                 }

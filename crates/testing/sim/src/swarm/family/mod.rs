@@ -248,7 +248,8 @@ impl<'a> Family<'a> {
             }
         }
         let epoch = session.rollback_required.then_some(session.epoch);
-        let request = ResumeSession { allow_rollback: epoch.is_some(), epoch, host: None };
+        let request =
+            ResumeSession { allow_rollback: epoch.is_some(), epoch, ..Default::default() };
         self.client.resume_session(id, &request).await
     }
 

@@ -26,7 +26,8 @@ const RAFT_APPEND_PATH: &str = "/raft/v5/appends";
 const IDLE_TIMEOUT_PATH: &str = "/idle-timeout";
 /// Matches drains and undrains.
 const DRAIN_PATH: &str = "drain";
-const PATHS: [&str; 14] = [
+const PATHS: [&str; 15] = [
+    sandplane_protocol::peer::PEER_READ_PATH,
     HEARTBEAT_PATH,
     REPORT_PATH,
     REPORT_PATH,
