@@ -15,6 +15,7 @@ mod network_arguments;
 mod node;
 mod output;
 mod proof_file;
+mod release_arguments;
 mod settings;
 mod signals;
 mod store_access;

@@ -98,6 +98,8 @@ pub(crate) struct CoordinatorArguments {
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
+    release: crate::release_arguments::ReleaseArguments,
+    #[command(flatten)]
     s3: S3Arguments,
     #[command(flatten)]
     tokens: CoordinatorTokenArguments,
@@ -158,7 +160,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
             are_former_replicas_stopped: arguments.former_replicas_stopped,
         },
         max_requests: arguments.max_requests.min(get_connection_limit()),
-        supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
+        supported_rules: arguments.release.get_supported_rules()?,
     };
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);

@@ -120,6 +120,8 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_STORE_SPARE_CONNECTIONS", value_name = "N", default_value_t = DEFAULT_SPARE_CONNECTIONS)]
     store_spare_connections: usize,
     #[command(flatten)]
+    release: crate::release_arguments::ReleaseArguments,
+    #[command(flatten)]
     s3: S3Arguments,
     #[command(flatten)]
     tokens: HostTokenArguments,
@@ -203,7 +205,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         cache_bytes: arguments.cache_size,
         cache_purge_interval: DEFAULT_CACHE_PURGE_INTERVAL,
         max_requests: arguments.max_requests.min(get_connection_limit()),
-        supported_rules: sandplane_lifecycle::RulesVersion::LATEST,
+        supported_rules: arguments.release.get_supported_rules()?,
     };
     let process = process.with_store_reload(store.clone()).with_reload(move || {
         let (new_host_tokens, new_metrics_tokens) = arguments.tokens.read_tokens(&arguments.id)?;

@@ -34,6 +34,7 @@ mod peers;
 mod pins;
 mod replicas;
 mod roll;
+mod rolling_upgrade;
 mod support;
 mod templates;
 mod tls;

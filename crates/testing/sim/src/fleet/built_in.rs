@@ -25,4 +25,5 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "idle-wave",
     "idle-wave-full",
     "replica-race",
+    "rolling-upgrade",
 ];

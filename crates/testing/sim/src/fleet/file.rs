@@ -53,6 +53,7 @@ pub(super) struct Settings {
     #[serde(rename = "race")]
     pub(super) races: Vec<Race>,
     pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
+    pub(super) upgrade: Option<super::upgrade::Upgrade>,
     pub(super) expect: BTreeMap<String, Bounds>,
     pub(super) reduced: ReducedSize,
     /// A part of the fleet that is simulated with fine pages.
@@ -72,6 +73,7 @@ impl Default for Settings {
             host_faults: Vec::new(),
             races: Vec::new(),
             undisturbed_hosts: None,
+            upgrade: None,
             expect: BTreeMap::new(),
             reduced: ReducedSize::default(),
             detailed: None,
@@ -243,6 +245,14 @@ impl Scenario {
                 format_args!("not exceed the {host_count} hosts, with `first_index` added"),
             )
         };
+        if let Some(upgrade) = &settings.upgrade {
+            require_within_run(&"simulation.upgrade", upgrade.at, upgrade.duration)?;
+            require(
+                upgrade.canary_count.get() < host_count,
+                "simulation.upgrade.canary_count",
+                format_args!("be less than the {host_count} hosts"),
+            )?;
+        }
         if let Some(hosts) = &settings.undisturbed_hosts {
             let table = "simulation.undisturbed_hosts";
             require_within_run(&table, hosts.at, hosts.duration)?;

@@ -21,6 +21,7 @@ mod store_costs;
 mod tables;
 mod tail;
 mod undisturbed;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -201,7 +202,7 @@ impl Scenario {
         }
     }
 
-    /// Runs the races, and marks the timeline's waves in the metrics.
+    /// Runs the races and the upgrade, and marks the timeline's waves in the metrics.
     async fn perform_additions(
         &self,
         cluster: &Cluster,
@@ -225,7 +226,8 @@ impl Scenario {
         let races = self.settings.races.iter().enumerate();
         let races = races.map(|(index, race)| race::run_race(self, cluster, recorder, index, race));
         let annotations = join_all(self.workload.timeline.iter().map(annotate));
-        let (rejected_counts, _) = join(join_all(races), annotations).await;
+        let upgrade = join_all(self.settings.upgrade.iter().map(|upgrade| upgrade.run(cluster)));
+        let (rejected_counts, _) = join(join_all(races), join(annotations, upgrade)).await;
         observations.borrow_mut().stale_eviction_count = rejected_counts.into_iter().sum();
     }
 

@@ -76,6 +76,10 @@ impl Scenario {
         for fault in &mut settings.host_faults {
             reduce_hosts(&mut fault.first_index, &mut fault.count);
         }
+        if let Some(upgrade) = &mut settings.upgrade {
+            reduce_count(&mut upgrade.canary_count);
+            reduce_count(&mut upgrade.batch_size);
+        }
         if let Some(hosts) = &mut settings.undisturbed_hosts {
             reduce_hosts(&mut hosts.first_index, &mut hosts.count);
         }
