@@ -55,3 +55,13 @@ tombstones, verifications, a reported template and idle timeouts with a generati
   extended to one day.
 - A downgrade was expected to fail on a format version. The log's format is unchanged, so the release starts and
   then exits with `cannot decode the command at index N`. Nothing is lost, and the new release starts again.
+
+## Rolling upgrades under load
+
+No release follows this one yet, so the next one is simulated: it announces a later rules version, and has the same messages and transitions.
+That tests the procedure, the switch and the undo. The tests of the encoding cover unknown fields. On real processes only a test build accepts the
+flag, because no release could open the data after that switch.
+
+The first `rolling-upgrade` scenario had the reference fleet's 40,000 VMs and batches of 100 hosts. No request failed, but it did not end in 295 s. The
+first guess was the store, which 32 MiB pages had saturated. With small sandboxes and pages, a host's drain still took up to 36 s while no upload took
+over 2 s; that was not diagnosed. With half of the VMs and batches of 300 the upgrade takes 53 to 114 s in four seeds of the reduced size, without a missed request or resume.

@@ -7,6 +7,7 @@ use sandplane_lifecycle::{
 };
 
 use crate::score::{Locality, Tier, compute_penalty};
+use crate::zones::ZonePreference;
 
 /// Number of eligible hosts in a sample.
 pub(crate) const SAMPLE_LENGTH: usize = 8;
@@ -79,12 +80,19 @@ impl Scheduler {
                 |host: &Host| is_archived(host) && session.find_attempt_on(host.id()).is_none();
             state.find_least_loaded_host(session, true, is_usable).or(Some(host))
         });
-        let compute_penalty = |host| compute_penalty(session, host, is_archived(host));
+        let zones = ZonePreference::new(state, session);
+        let zone_host = zones.find_preferred_host(state, session, self.seed);
+        let compute_penalty =
+            |host| compute_penalty(session, host, is_archived(host)) + zones.compute_penalty(host);
         let mut hosts: Vec<ScoredHost> = Vec::new();
-        for (host, locality) in list_hosts(state, session, untried_host, self.seed) {
+        for (host, locality) in list_hosts(state, session, untried_host, self.seed)
+            .into_iter()
+            .chain(zone_host.map(|host| (host, Locality::None)))
+        {
             if hosts.iter().all(|scored| scored.host.id() != host.id()) {
                 let (penalty, load_cost) = (compute_penalty(host), host.compute_load_cost());
-                hosts.push(ScoredHost { host, locality, penalty, load_cost, discount: 0 });
+                let discount = zones.compute_discount(host);
+                hosts.push(ScoredHost { host, locality, penalty, load_cost, discount });
             }
         }
         self.set_discounts(&mut hosts);
@@ -94,8 +102,10 @@ impl Scheduler {
             bias: scored.penalty - scored.discount,
         });
         // The commands in flight can fill the named hosts.
-        let any_host =
-            least_loaded.map(|host| Candidate { host: None, bias: compute_penalty(host) });
+        // After a failure, the least loaded host at that time could be in the failed zone.
+        let any_host = least_loaded
+            .filter(|_| !zones.has_failed_zones())
+            .map(|host| Candidate { host: None, bias: compute_penalty(host) });
         named_hosts.chain(any_host).collect()
     }
 
@@ -105,7 +115,7 @@ impl Scheduler {
         let (penalty, lowest_cost) = (cheapest.penalty, cheapest.load_cost);
         let lowest_slot_cost = cheapest.host.compute_slot_cost();
         for scored in hosts.iter_mut() {
-            scored.discount = scored.locality.compute_discount(lowest_cost);
+            scored.discount += scored.locality.compute_discount(lowest_cost);
         }
         let best_score = hosts.iter().map(ScoredHost::get_score).min();
         let compute_max_discount = |host: &Host| {

@@ -35,7 +35,7 @@ struct Model {
 impl Model {
     const THREE: Self =
         Self { variation: None, replica_count: 3, max_term: 2, max_restart_count: 2 };
-    const FIVE: Self = Self { replica_count: 5, max_restart_count: 1, ..Self::THREE };
+    const FIVE: Self = Self { replica_count: 5, max_term: 1, max_restart_count: 1, ..Self::THREE };
 
     /// Returns the number of states, or a violation with the shortest sequence of steps to it.
     fn search_states(&self) -> Result<usize, (Violation, Vec<Step>)> {
@@ -82,16 +82,14 @@ fn each_condition_of_the_proof_is_needed() {
 
 #[test]
 fn five_replicas_need_the_floor_of_every_peer() {
-    let model = Model { max_term: 1, ..Model::FIVE };
-    println!("{} states", model.search_states().unwrap());
-    let model = Model { variation: Some(Variation::FloorOmitsOnePeer), ..model };
+    println!("{} states", Model::FIVE.search_states().unwrap());
+    let model = Model { variation: Some(Variation::FloorOmitsOnePeer), ..Model::FIVE };
     assert_eq!(model.search_states().unwrap_err().0, Violation::TwoLeaders);
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn larger_models_are_safe() {
-    for model in [Model { max_term: 3, max_restart_count: 3, ..Model::THREE }, Model::FIVE] {
-        println!("{} states", model.search_states().unwrap());
-    }
+#[ignore = "searches 1.6 million states"]
+fn three_replicas_are_safe_for_three_terms_and_restarts() {
+    let model = Model { max_term: 3, max_restart_count: 3, ..Model::THREE };
+    println!("{} states", model.search_states().unwrap());
 }

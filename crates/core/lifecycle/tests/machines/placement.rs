@@ -57,6 +57,42 @@ fn overloaded_or_silent_last_host_is_avoided() {
     assert_eq!(get_host_name(&fixture, "s"), "a");
 }
 
+/// Returns a cluster in which session `s` is idle and last ran on host `a`, which shares its zone with `c`.
+fn create_idle_session_in_zones() -> Fixture {
+    let mut fixture = Fixture::with_active_session();
+    fixture.evict_completely("a");
+    for (host, zone) in [("a", "east"), ("b", "west"), ("c", "east"), ("d", "west")] {
+        let Command::Host(HostCommand::Register(registration)) = fixture.create_registration(host)
+        else {
+            unreachable!()
+        };
+        let zone = Some(parse_name(zone));
+        fixture.commit(HostCommand::Register(Registration { zone, ..registration }));
+    }
+    fixture
+}
+
+#[test]
+fn retry_leaves_the_zone_in_which_the_restore_has_failed() {
+    let mut fixture = create_idle_session_in_zones();
+    set_health(&mut fixture, "b", HostHealth::Unresponsive);
+    fixture.resume().unwrap();
+    assert_eq!(get_host_name(&fixture, "s"), "a");
+    fixture.report("a", create_restore_failure(RestoreFailureKind::Other));
+    assert_eq!(get_host_name(&fixture, "s"), "d");
+}
+
+#[test]
+fn session_stays_in_the_zone_of_its_last_host_only_while_that_is_live() {
+    for (state, expected) in [(LeaseState::Live, "c"), (LeaseState::Suspect, "b")] {
+        let mut fixture = create_idle_session_in_zones();
+        set_health(&mut fixture, "a", HostHealth::DiskFull);
+        fixture.degrade_lease("a", state);
+        fixture.resume().unwrap();
+        assert_eq!(get_host_name(&fixture, "s"), expected);
+    }
+}
+
 #[test]
 fn only_host_with_enough_memory_is_found_among_many() {
     let mut fixture = Fixture::new();

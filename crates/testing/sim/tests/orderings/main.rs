@@ -18,6 +18,7 @@ mod page_faults;
 mod peers;
 mod pins;
 mod pressure;
+mod quorum;
 mod refusals;
 mod restarts;
 mod saving;
