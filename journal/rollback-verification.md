@@ -25,6 +25,6 @@ A restored VM now waits for the verdict on such a report, so version 5 has no re
 
 - A cached template is not pinned. If its damage in the store stays unreported until every cache has dropped it, the session is as
   corrupt as the template's idle sessions.
-- Only a reported exit skips the verification. `fleet confirm-lost` does not, because the host can return with its VM.
+- A reported exit and `fleet confirm-lost` skip the verification. After a false confirmation, the VM can have been the only intact copy.
 - These reads do not wait for the bulk window, so many rollbacks at once can fill the store's link.
 - `swarm` checks `rollback_to_damaged_snapshot`, but did not catch its planted bug in 200 seeds. A scripted test does.

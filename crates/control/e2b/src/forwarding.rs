@@ -140,7 +140,7 @@ impl Adapter {
                 |it: &Session| !matches!(it.state, SessionState::Resuming | SessionState::Evicting);
             session = self.client.wait_for_session(id, is_settled).await?;
         }
-        if session.rollback_required {
+        if session.rollback_required && !session.resume_rolls_back {
             return Err(reject_rollback(&session));
         }
         let Session { binding, epoch, rollback_count, .. } = require_live(session)?;
@@ -191,6 +191,9 @@ impl Adapter {
             } else {
                 Err(describe_failure(id, cause))
             };
+        }
+        if !path_prefix.is_empty() {
+            response.headers_mut().remove(sandplane_protocol::guest::ROLLBACK_COUNT_HEADER);
         }
         response = fence.guard_response(response).map_err(|error| describe_failure(id, error))?;
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {

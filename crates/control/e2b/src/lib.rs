@@ -33,6 +33,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use http::{Method, Uri};
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
+use sandplane_lifecycle::RollbackPolicy;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
@@ -52,6 +53,7 @@ struct Adapter {
     sessions: Arc<SessionCache>,
     confirmations: PendingConfirmations,
     search_limit: SearchLimit,
+    rollback_policy: Option<RollbackPolicy>,
 }
 
 /// What an adapter keeps when a reload replaces its router. Clones share it.
@@ -59,6 +61,14 @@ struct Adapter {
 pub struct AdapterState {
     sessions: Arc<SessionCache>,
     confirmations: PendingConfirmations,
+    rollback_policy: Option<RollbackPolicy>,
+}
+
+impl AdapterState {
+    /// Returns the state of an adapter that gives `rollback_policy` to each new sandbox that names none.
+    pub fn with_rollback_policy(rollback_policy: Option<RollbackPolicy>) -> Self {
+        Self { rollback_policy, ..Self::default() }
+    }
 }
 
 /// Creates the adapter's routes. `config.api_token` is also the API key that callers present.
@@ -77,6 +87,7 @@ pub fn create_router(
         sessions: state.sessions,
         confirmations: state.confirmations,
         search_limit: SearchLimit::default(),
+        rollback_policy: state.rollback_policy,
     });
     let router = Router::new()
         .route("/sandboxes", post(lifecycle::create_sandbox))

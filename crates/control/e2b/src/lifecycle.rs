@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use futures::channel::oneshot;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use sandplane_guest_agent::InitRequest;
-use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, RollbackPolicy, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, Expiry, ResumeSession, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
@@ -109,7 +109,7 @@ pub(crate) async fn get_sandbox(
 ) -> Result<Json<Value>, E2bError> {
     let session = require_complete(adapter.find_live_session(&parse_id(&id)?).await?)?;
     // Neither of E2B's states describes a sandbox that `connect` cannot reach.
-    if session.rollback_required {
+    if session.rollback_required && !session.resume_rolls_back {
         return Err(reject_rollback(&session));
     }
     adapter.require_reachable_host(&session).await?;
@@ -172,7 +172,7 @@ pub(crate) async fn pause_sandbox(
         }
         session = require_live(adapter.client.wait_for_eviction(&id, session.epoch).await?)?;
     }
-    if session.rollback_required {
+    if session.rollback_required || session.resume_rolls_back {
         return Err(reject_rollback(&session));
     }
     if session.rollback_count != rollback_count {
@@ -223,10 +223,17 @@ impl Adapter {
             if is_expiry_unset { self.client.set_expiry(&session, expiry).await? } else { session };
         // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
         if session.idle_timeout_seconds.is_none() {
-            if session.state != SessionState::Active {
-                self.resume_session(id).await?;
-            }
+            let epoch = match session.state {
+                SessionState::Active => session.epoch,
+                _ => self.resume_session(id).await?.epoch,
+            };
             self.set_environment(id, environment).await?;
+            // Only the guest has the variables, and no rollback may silently drop them.
+            if session.rollback_policy == RollbackPolicy::Automatic
+                && !environment.env_vars.is_empty()
+            {
+                self.client.checkpoint_session(id, epoch).await?;
+            }
             let Timeout(seconds) = options.timeout.unwrap_or(Timeout::DEFAULT);
             self.update_timeout(id, |it| it.idle_timeout_seconds.is_none().then_some(seconds))
                 .await?;
@@ -255,6 +262,7 @@ impl Adapter {
             memory_bytes: options.memory_mebibytes.map(|mebibytes| u64::from(mebibytes) << 20),
             metadata: Some(metadata),
             max_unsaved_age_seconds: options.parse_max_unsaved_age()?,
+            rollback_policy: options.parse_rollback_policy()?.or(self.rollback_policy),
             network: Some(options.parse_network_policy()?),
             ..CreateSession::new(id.clone())
         };
@@ -270,7 +278,7 @@ impl Adapter {
         Ok(session)
     }
 
-    /// Never allows a rollback.
+    /// Allows only the rollbacks that the session's `rollback_policy` accepts.
     pub(crate) async fn resume_session(&self, id: &SessionId) -> Result<Session, E2bError> {
         match self.client.resume_session(id, &ResumeSession::default()).await {
             Ok(session) => {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use sandplane_lifecycle::RollbackPolicy;
 use sandplane_lifecycle::{ExpiryPolicy, NetworkPolicy, TaggedName, Timeouts};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Expiry;
@@ -81,6 +82,17 @@ impl CreateOptions {
         value.parse().map(Some).map_err(|_| {
             let message =
                 format!("metadata key {KEY:?} is {value:?}, but must be a whole number of seconds");
+            ErrorCode::InvalidRequest.with_message(message).into()
+        })
+    }
+
+    /// Returns the session's `rollback_policy`, for which the SDKs have no option.
+    pub(crate) fn parse_rollback_policy(&self) -> Result<Option<RollbackPolicy>, E2bError> {
+        const KEY: &str = "sandplane.rollback_policy";
+        let Some(value) = self.metadata.get(KEY) else { return Ok(None) };
+        serde_json::from_value(value.as_str().into()).map(Some).map_err(|_| {
+            let message =
+                format!("metadata key {KEY:?} is {value:?}, but must be manual or automatic");
             ErrorCode::InvalidRequest.with_message(message).into()
         })
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use jiff::Timestamp;
 use sandplane_client::ClientError;
 use sandplane_guest_agent::PROTOCOL_VERSION;
-use sandplane_lifecycle::{DeadReason, Generation, SessionId, SessionState, VmPlatform};
+use sandplane_lifecycle::{
+    DeadReason, Generation, RollbackPolicy, SessionId, SessionState, VmPlatform,
+};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::Session;
 use serde::Serialize;
@@ -27,6 +29,9 @@ pub(crate) const MANUAL_RESUME_KEY: &str = "e2b.manual_resume";
 pub(crate) const STAGED_CREATE_KEY: &str = "e2b.staged";
 /// Marks a listed sandbox whose create has not finished. It is reported, and never stored.
 const INCOMPLETE_KEY: &str = "e2b.incomplete";
+/// These two are reported after a rollback, and never stored.
+const ROLLBACK_COUNT_KEY: &str = "sandplane.rollback_count";
+const ROLLED_BACK_TO_KEY: &str = "sandplane.rolled_back_to";
 /// The longest time for which `list` omits a sandbox whose create has not finished.
 const MAX_UNLISTED_SECONDS: i64 = 60;
 /// Reported for a stand-in VM, which has no virtual CPU.
@@ -39,14 +44,14 @@ pub(crate) enum SandboxState {
     Paused,
 }
 
-/// Returns `None` for a dead session. An evicting one is not saved yet, so it is not paused.
+/// Returns `None` for a dead session that no resume restarts. An evicting one is not saved yet, so it is not paused.
 pub(crate) fn get_state(session: &Session) -> Option<SandboxState> {
     match session.state {
         SessionState::Resuming | SessionState::Active | SessionState::Evicting => {
             Some(SandboxState::Running)
         }
         SessionState::Idle | SessionState::Unreachable => Some(SandboxState::Paused),
-        SessionState::Dead => None,
+        SessionState::Dead => session.resume_rolls_back.then_some(SandboxState::Paused),
     }
 }
 
@@ -100,14 +105,21 @@ pub(crate) fn has_auto_resume(session: &Session) -> bool {
     !session.metadata.contains_key(MANUAL_RESUME_KEY)
 }
 
-/// Returns whether `session` is dead, but a resume returns to its VM, or succeeds once a stored object
+/// Returns whether `session` is dead, but a resume returns to its VM, restarts it, or succeeds once a stored object
 /// is put back.
 pub(crate) fn is_revivable(session: &Session) -> bool {
-    matches!(session.dead_reason, Some(DeadReason::SnapshotCorrupt | DeadReason::VmUnsavable))
+    session.dead_reason.is_some_and(|reason| {
+        session.resume_rolls_back
+            || matches!(reason, DeadReason::SnapshotCorrupt | DeadReason::VmUnsavable)
+    })
 }
 
 /// Returns the error for a session whose latest writes are not saved and not reachable.
 pub(crate) fn reject_rollback(session: &Session) -> E2bError {
+    if session.resume_rolls_back {
+        let message = format!("sandbox {} has lost its VM; connect rolls it back", session.id);
+        return ErrorCode::RollbackRequired.with_message(message).into();
+    }
     let (cause, advice) = match &session.exit_reason {
         Some(reason) => (format!("its VM exited ({reason})"), "accept"),
         None => ("its VM is unreachable or gone".into(), "wait for its host to return, or accept"),
@@ -120,9 +132,11 @@ pub(crate) fn reject_rollback(session: &Session) -> E2bError {
     ErrorCode::RollbackRequired.with_message(message).into()
 }
 
-/// Fails if `session` is dead.
+/// Fails if `session` is dead, and its `rollback_policy` does not restart it.
 pub(crate) fn require_live(session: Session) -> Result<Session, E2bError> {
-    let Some(reason) = session.dead_reason else { return Ok(session) };
+    let Some(reason) = session.dead_reason.filter(|_| !session.resume_rolls_back) else {
+        return Ok(session);
+    };
     if reason == DeadReason::Deleted {
         return Err(E2bError::SandboxNotFound(session.id));
     }
@@ -178,7 +192,7 @@ impl Adapter {
             }
         };
         let template = session.template.as_ref().map_or("", |name| name.as_str());
-        json!({
+        let mut sandbox = json!({
             "sandboxID": session.id,
             "templateID": session.snapshot.as_ref().map_or(template, |name| name.as_str()),
             "clientID": session.host.as_ref().map_or("", |host| host.as_str()),
@@ -200,7 +214,18 @@ impl Adapter {
                 "allowPublicTraffic": session.metadata.contains_key(PUBLIC_PORTS_KEY),
             },
             "lifecycle": { "onTimeout": if session.expiry.delete_on_timeout { "kill" } else { "pause" }, "autoResume": has_auto_resume(session) },
-        })
+            "rollbackCount": session.rollback_count,
+            "rolledBackTo": session.rolled_back_to,
+        });
+        // The SDKs drop unknown fields, and no caller has seen an automatic rollback.
+        if session.rollback_policy == RollbackPolicy::Automatic && session.rollback_count > 0 {
+            let metadata = &mut sandbox["metadata"];
+            metadata[ROLLBACK_COUNT_KEY] = json!(session.rollback_count.to_string());
+            if let Some(time) = session.rolled_back_to {
+                metadata[ROLLED_BACK_TO_KEY] = json!(time);
+            }
+        }
+        sandbox
     }
 
     /// Returns the response of create and connect, which adds the sandbox's tokens.

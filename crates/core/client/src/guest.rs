@@ -38,8 +38,8 @@ pub struct Guest {
 
 impl Client {
     /// Returns a handle that sends requests straight to the session's host. It caches the binding,
-    /// and resumes the session whenever it has no working one. It never allows a rollback, and returns
-    /// no answer of a VM that this client knows to be replaced by one.
+    /// and resumes the session whenever it has no working one. It allows only the rollbacks that the
+    /// session's `rollback_policy` accepts, and returns no answer of a VM that this client knows to be replaced by one.
     pub fn open_guest(&self, id: &SessionId) -> Guest {
         self.create_guest(Route::Session(SessionRoute::new(self, id)))
     }
@@ -133,7 +133,7 @@ impl Guest {
     }
 
     /// Returns the session from which a handle from [`Client::open_guest`] has its binding. A higher
-    /// `rollback_count` than before means that another client has accepted a rollback.
+    /// `rollback_count` than before means that the session was rolled back.
     pub fn get_cached_session(&self) -> Option<Session> {
         match &*self.route {
             Route::Session(route) => route.get_cached_session(),

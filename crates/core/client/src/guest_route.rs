@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{FutureExt, future, select_biased};
 use http::Method;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostId, SessionId};
+use sandplane_lifecycle::{HostId, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Binding, ResumeSession, Session};
 use sandplane_protocol::response_fence::create_replacement_error;
@@ -19,6 +19,8 @@ use crate::{Cause, Client, ClientError, Outcome, RollbackWatch};
 
 /// The time for a response to arrive that a host sent before the session left it.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Interval between the reads of a session whose host is silent.
+const SILENT_HOST_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A handle first reads the session after its resume has taken `attempt_timeout` divided by this.
 const FIRST_READ_DIVISOR: u32 = 4;
 
@@ -95,19 +97,52 @@ async fn send_to_host(
         // A request that cannot connect fails first, with an outcome that permits a retry.
         runtime.sleep(CONNECT_TIMEOUT).await;
         Box::pin(wait_for_departure(client, id, &binding.host)).await;
-        runtime.sleep(RESPONSE_GRACE_PERIOD).await;
         TransportError::Interrupted(format!("no response, and session {id} has left the host"))
     };
     let (url, token) = (&binding.url, &binding.token);
     check_api_error(request.exchange(runtime, url, token, config.guest_timeout, departure).await?)
 }
 
-/// Completes once `host` no longer holds the session's VM, so that it can answer no request.
+/// Completes once `host` no longer holds the session's VM or has frozen it, so that no answer can arrive.
 async fn wait_for_departure(client: &Client, id: &SessionId, host: &HostId) {
     let mut backoff = Backoff::new(CONNECT_TIMEOUT, client.config.timeout.max(CONNECT_TIMEOUT));
-    while !client.get_session(id).await.is_ok_and(|session| session.host.as_ref() != Some(host)) {
-        backoff.wait(&client.runtime).await;
+    loop {
+        match client.get_session(id).await {
+            Ok(session) if session.host.as_ref() != Some(host) => {
+                return client.runtime.sleep(RESPONSE_GRACE_PERIOD).await;
+            }
+            Ok(session) if session.state == SessionState::Unreachable => return,
+            Ok(session) if session.is_host_silent => {
+                client.runtime.sleep(SILENT_HOST_POLL_INTERVAL).await
+            }
+            _ => backoff.wait(&client.runtime).await,
+        }
     }
+}
+
+/// Waits for a host that neither the coordinators nor this client can reach. Returns whether it serves
+/// `target`, or else that the session must be resumed again. A request that was sent instead could only
+/// end with an unknown outcome.
+async fn wait_for_silent_host(client: &Client, target: &Target) -> bool {
+    let runtime = &client.runtime;
+    let probe = async {
+        while !is_binding_served(client, &target.binding).await {
+            runtime.sleep(SILENT_HOST_POLL_INTERVAL).await;
+        }
+    };
+    let poll = async {
+        loop {
+            runtime.sleep(SILENT_HOST_POLL_INTERVAL).await;
+            if client
+                .get_session(&target.session.id)
+                .await
+                .is_ok_and(|session| !session.is_host_silent)
+            {
+                return;
+            }
+        }
+    };
+    matches!(future::select(Box::pin(probe), Box::pin(poll)).await, future::Either::Left(_))
 }
 
 /// Returns whether a request without effects reaches the guest. A guest need not know its path.
@@ -191,6 +226,33 @@ impl SessionRoute {
     }
 
     async fn resolve_target(&self, client: &Client) -> Result<Arc<Target>, ClientError> {
+        let was_suspect = matches!(
+            *self.cache.lock(),
+            Some(CachedBinding { status: BindingStatus::Suspect, .. })
+        );
+        let target = self.find_target(client).await?;
+        if !was_suspect || !target.session.is_host_silent {
+            return Ok(target);
+        }
+        let wait = client
+            .runtime
+            .timeout(client.config.timeout, wait_for_silent_host(client, &target))
+            .await;
+        if !matches!(wait, Ok(true)) {
+            self.set_status(&target.binding, BindingStatus::Suspect);
+        }
+        match wait {
+            Ok(true) => Ok(target),
+            Ok(false) => Box::pin(self.find_target(client)).await,
+            Err(elapsed) => Err(Cause::Api(ErrorCode::Unavailable.with_message(format_args!(
+                "host {} is silent; the wait for it has {elapsed}",
+                target.binding.host
+            )))
+            .into()),
+        }
+    }
+
+    async fn find_target(&self, client: &Client) -> Result<Arc<Target>, ClientError> {
         let cached = self.cache.lock().clone().filter(|cached| !self.is_replaced(&cached.target));
         let suspect = match cached {
             Some(CachedBinding { target, status: BindingStatus::Working }) => return Ok(target),

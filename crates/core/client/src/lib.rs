@@ -38,6 +38,7 @@ mod guest_route;
 mod inspection;
 mod network;
 mod resume;
+mod rollback;
 mod rollback_watch;
 mod store;
 mod wait;

@@ -2,6 +2,7 @@
 //!
 //! Each request names the latest eviction that it may undo. A coordinator refuses it if the session
 //! has a later one, and answers with that number. Only a call that is still open can send it back.
+//! The epoch of a loss that the session's `rollback_policy` accepts is exchanged in the same way.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +12,8 @@ use sandplane_lifecycle::{CallId, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::resume_fence::{
-    EVICTION_COUNT_HEADER, REQUEST_ID_HEADER, parse_eviction_count,
+    EVICTION_COUNT_HEADER, LOSS_EPOCH_HEADER, REQUEST_ID_HEADER, parse_eviction_count,
+    parse_loss_epoch,
 };
 use sandplane_testpoint::{publish_event, record_coverage};
 
@@ -61,6 +63,10 @@ impl Client {
             let (runtime, token) = (&self.runtime, &self.config.api_token);
             let response =
                 request.exchange(runtime, url, token, timeout, std::future::pending()).await?;
+            if let Ok(Some(epoch)) = parse_loss_epoch(response.headers()) {
+                request.headers.insert(LOSS_EPOCH_HEADER, epoch.0.into());
+                continue;
+            }
             let Ok(Some(count)) = parse_eviction_count(response.headers()) else {
                 return Ok(require_success(check_api_error(response)?)?);
             };
@@ -74,7 +80,7 @@ impl Client {
                 break;
             }
         }
-        let message = "the session was evicted again during the resume";
+        let message = "the session was evicted again, or lost another VM, during the resume";
         Err(Cause::Api(ErrorCode::Unavailable.with_message(message)).into())
     }
 }

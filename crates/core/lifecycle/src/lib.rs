@@ -67,7 +67,7 @@ pub use network_policy::{
 pub use peer::{PeerGrant, ReadToken};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
-pub use states::{DeadReason, EventCause, HostHealth, HostState, SessionState};
+pub use states::{DeadReason, EventCause, HostHealth, HostState, RollbackPolicy, SessionState};
 pub use time::Instant;
 pub use timeouts::{
     BASE_SETTLING_TIME, InvalidDuration, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, MAX_TIMEOUT,

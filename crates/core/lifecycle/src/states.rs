@@ -33,6 +33,14 @@ macro_rules! define_states {
 }
 
 define_states! {
+    /// Who gives the consent to a session's rollbacks.
+    RollbackPolicy {
+        /// Each resume that needs one, with `allow_rollback`.
+        Manual = "manual",
+        /// Its owner has given it in advance.
+        Automatic = "automatic",
+    }
+
     /// State of a session.
     SessionState {
         /// A host is restoring a VM, which does not run yet.
@@ -179,5 +187,12 @@ define_states! {
         VmUnsavable = "vm_unsavable",
         /// Other requests found no host, and the VM was among the least recently used.
         CapacityPressure = "capacity_pressure",
+    }
+}
+
+#[allow(clippy::derivable_impls, reason = "the macro derives the traits of every state")]
+impl Default for RollbackPolicy {
+    fn default() -> Self {
+        Self::Manual
     }
 }

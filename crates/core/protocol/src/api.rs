@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, ExpiryPolicy, Generation, HostHealth, HostId, HostState,
-    Incarnation, Integrity, NetworkPolicy, SessionId, SessionState, SnapshotName, SnapshotOrigin,
-    SnapshotRef, TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
+    Incarnation, Integrity, NetworkPolicy, RollbackPolicy, SessionId, SessionState, SnapshotName,
+    SnapshotOrigin, SnapshotRef, TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -33,6 +33,23 @@ pub struct Session {
     pub rollback_required: bool,
     /// Number of resumes that accepted a rollback.
     pub rollback_count: u64,
+    /// The `saved_at` of the snapshot from which the latest rollback started, if it started from one.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub rolled_back_to: Option<jiff::Timestamp>,
+    /// `manual`, or `automatic` if a resume needs no `allow_rollback`.
+    #[schema(value_type = String)]
+    #[serde(default)]
+    pub rollback_policy: RollbackPolicy,
+    /// Rises with every change of `rollback_policy`.
+    #[schema(value_type = u64)]
+    #[serde(default)]
+    pub rollback_policy_generation: Generation,
+    /// Whether its VM is lost, and `rollback_policy` lets the next resume replace it.
+    #[serde(default)]
+    pub resume_rolls_back: bool,
+    /// Whether the host of its VM has missed its heartbeats for `suspect_timeout`, so that `binding` may not work.
+    #[serde(default)]
+    pub is_host_silent: bool,
     /// Number of times that the guest lost its memory and booted again from its disk.
     #[serde(default)]
     pub reboot_count: u64,
@@ -162,6 +179,10 @@ pub struct CreateSession {
     /// bound. Default: the hosts' `--max-unsaved-age`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_unsaved_age_seconds: Option<u64>,
+    /// `automatic` accepts in advance the loss of the writes since the saved snapshot. Default: `manual`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub rollback_policy: Option<RollbackPolicy>,
     /// What the guest may reach. Default: every public address.
     #[schema(value_type = Option<NetworkPolicySchema>)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -180,6 +201,7 @@ impl CreateSession {
             disk_bytes: None,
             metadata: None,
             max_unsaved_age_seconds: None,
+            rollback_policy: None,
             network: None,
         }
     }

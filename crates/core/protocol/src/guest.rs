@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_TRANSFER_BYTES: u64 = 64 << 20;
 /// Response header of a read: the number of writes applied before it.
 pub const WRITE_SEQUENCE_HEADER: &str = "write-sequence";
+/// Set by the host on every response of a guest: the `rollback_count` of the VM that has answered.
+pub const ROLLBACK_COUNT_HEADER: &str = "sandplane-rollback-count";
 /// Set by a Linux guest's agent on every response, also on one that it forwards from a guest's
 /// server. A response with it is no refusal by a proxy, whatever else it contains.
 pub const GUEST_AGENT_HEADER: &str = "sandplane-guest-agent";

@@ -16,6 +16,7 @@ pub mod peer;
 pub mod proxy;
 pub mod response_fence;
 pub mod resume_fence;
+pub mod rollback;
 pub mod rpc;
 pub mod server;
 pub mod store;

@@ -1,7 +1,7 @@
 //! The headers that void a late duplicate of a resume.
 
 use http::{HeaderMap, HeaderName};
-use sandplane_lifecycle::{Attempt, CallId};
+use sandplane_lifecycle::{Attempt, CallId, Epoch};
 
 use crate::{ApiError, ErrorCode};
 
@@ -10,6 +10,14 @@ use crate::{ApiError, ErrorCode};
 pub const EVICTION_COUNT_HEADER: HeaderName = HeaderName::from_static("sandplane-eviction-count");
 /// A random number that all attempts of one call share.
 pub const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("sandplane-request-id");
+/// In a refusal, the epoch of a loss that the session's `rollback_policy` accepts. A request that sends it
+/// back starts that rollback.
+pub const LOSS_EPOCH_HEADER: HeaderName = HeaderName::from_static("sandplane-loss-epoch");
+
+/// Returns the value of [`LOSS_EPOCH_HEADER`].
+pub fn parse_loss_epoch(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
+    Ok(parse_number(headers, &LOSS_EPOCH_HEADER)?.map(Epoch))
+}
 
 /// Returns the value of [`EVICTION_COUNT_HEADER`].
 pub fn parse_eviction_count(headers: &HeaderMap) -> Result<Option<Attempt>, ApiError> {

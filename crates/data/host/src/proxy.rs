@@ -10,7 +10,8 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either, OptionFuture};
 use http::HeaderValue;
 use http_body::{Frame, SizeHint};
-use sandplane_lifecycle::{AdmissionError, RequestTicket, SessionId};
+use sandplane_lifecycle::{AdmissionError, Intent, RequestTicket, SessionId};
+use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
@@ -31,6 +32,8 @@ struct OpenRequest {
     host: Arc<Host>,
     slot: Arc<VmSlot>,
     ticket: RequestTicket,
+    /// `None` for the VM of a deleted session.
+    rollback_count: Option<u64>,
     _permits: [OwnedSemaphorePermit; 2],
 }
 
@@ -45,7 +48,14 @@ impl OpenRequest {
         let ticket = host
             .with_machine(&slot, |machine, view| machine.admit_request(epoch, view))
             .map_err(to_api_error)?;
-        Ok(Self { host, slot, ticket, _permits })
+        let assignment = slot
+            .machine
+            .lock()
+            .assignment()
+            .map(|assignment| (assignment.intent, assignment.rollback_count));
+        let rollback_count =
+            assignment.and_then(|(intent, count)| (intent != Intent::Retire).then_some(count));
+        Ok(Self { host, slot, ticket, rollback_count, _permits })
     }
 
     fn check_may_respond(&self) -> Result<(), ApiError> {
@@ -139,6 +149,11 @@ pub(crate) async fn proxy_request(
     };
     OptionFuture::from(start_grant_wait(&open_request.host)).await;
     open_request.check_may_respond()?;
+    // A guest cannot forge the header.
+    match open_request.rollback_count {
+        Some(count) => response.headers_mut().insert(ROLLBACK_COUNT_HEADER, count.into()),
+        None => response.headers_mut().remove(ROLLBACK_COUNT_HEADER),
+    };
     if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
         open_request.host.runtime.clone().spawn_detached(open_request.relay(tunnel));
         return Ok(rewrite_response(response));

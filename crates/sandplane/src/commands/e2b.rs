@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use parking_lot::Mutex;
+use sandplane_lifecycle::RollbackPolicy;
 use sandplane_protocol::proxy::preserve_missing_length;
 use sandplane_runtime::Request;
 use sandplane_runtime_tokio::Http2Options;
 use tower::ServiceExt;
 
+use super::session::parse_rollback_policy;
 use crate::arguments::ConnectionArguments;
 use crate::network_arguments::ServerArguments;
 use crate::node::NodeProcess;
@@ -28,6 +30,10 @@ pub(crate) struct E2bArguments {
     /// Guest ports are served at PORT-SANDBOX.DOMAIN [default: localhost and the port of --listen]
     #[arg(long, env = "SANDPLANE_DOMAIN", value_name = "DOMAIN")]
     domain: Option<String>,
+    /// The rollback policy of new sandboxes whose metadata names none. `automatic` lets a sandbox that has
+    /// lost its VM continue from its last snapshot [default: manual]
+    #[arg(long, env = "SANDPLANE_ROLLBACK_POLICY", value_name = "POLICY", value_parser = parse_rollback_policy())]
+    rollback_policy: Option<RollbackPolicy>,
     /// Print the value of E2B_API_KEY, in the form that every SDK accepts, and exit
     #[arg(long)]
     print_api_key: bool,
@@ -50,7 +56,7 @@ pub(crate) async fn run_adapter(arguments: E2bArguments) -> anyhow::Result<()> {
     let port = process.get_address()?.port();
     let domain = arguments.domain.unwrap_or_else(|| format!("localhost:{port}"));
     let runtime = process.get_runtime();
-    let state = sandplane_e2b::AdapterState::default();
+    let state = sandplane_e2b::AdapterState::with_rollback_policy(arguments.rollback_policy);
     let create_router = move |config| {
         sandplane_e2b::create_router(runtime.clone(), config, domain.clone(), state.clone())
     };

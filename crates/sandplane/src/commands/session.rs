@@ -10,7 +10,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use sandplane_client::{Client, ClientError, Device, Outcome};
 use sandplane_lifecycle::{
-    Destination, Epoch, HostId, NetworkPolicy, SessionId, SessionState, SnapshotName, TaggedName,
+    Destination, Epoch, HostId, NetworkPolicy, RollbackPolicy, SessionId, SessionState,
+    SnapshotName, TaggedName,
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
@@ -63,6 +64,9 @@ enum SessionCommand {
         /// hosts']
         #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
         max_unsaved_age: Option<u64>,
+        /// `automatic` accepts in advance the loss of unsaved writes if the VM is lost [default: manual]
+        #[arg(long, value_name = "POLICY", value_parser = parse_rollback_policy())]
+        rollback_policy: Option<RollbackPolicy>,
         #[command(flatten)]
         network: PolicyArguments,
     },
@@ -133,6 +137,14 @@ enum SessionCommand {
         /// 0s for no bound [default: the hosts']
         #[arg(value_name = "DURATION", value_parser = parse_whole_seconds)]
         seconds: Option<u64>,
+    },
+    /// Set whether a resume accepts the loss of unsaved writes without --allow-rollback
+    SetRollbackPolicy {
+        /// The session
+        id: SessionId,
+        /// The policy
+        #[arg(value_parser = parse_rollback_policy())]
+        policy: RollbackPolicy,
     },
     /// Delete a session for good; its forks and named snapshots stay
     Delete(Target),
@@ -221,6 +233,10 @@ fn parse_variant<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     })
 }
 
+pub(super) fn parse_rollback_policy() -> impl TypedValueParser<Value = RollbackPolicy> {
+    parse_variant(RollbackPolicy::ALL.iter().map(|policy| policy.as_str()))
+}
+
 fn parse_whole_seconds(text: &str) -> anyhow::Result<u64> {
     let duration = parse_duration(text).map_err(anyhow::Error::msg)?;
     ensure!(duration.subsec_nanos() == 0, "expected a whole number of seconds");
@@ -245,6 +261,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             disk,
             metadata,
             max_unsaved_age,
+            rollback_policy,
             network,
         } => {
             let request = CreateSession {
@@ -256,6 +273,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 disk_bytes: disk,
                 metadata: Some(metadata.into_iter().collect()),
                 max_unsaved_age_seconds: max_unsaved_age,
+                rollback_policy,
                 network: Some(network.into_policy()?),
             };
             let result = client.create_session(&request).await;
@@ -326,6 +344,9 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
         }
         SessionCommand::SetMaxUnsavedAge { id, seconds } => {
             client.set_max_unsaved_age(&id, seconds).await?
+        }
+        SessionCommand::SetRollbackPolicy { id, policy } => {
+            client.set_rollback_policy(&id, policy).await?
         }
         SessionCommand::Delete(Target { id, epoch }) => {
             client.delete_session(&id, epoch).await?;
@@ -463,6 +484,7 @@ fn format_state(session: &Session) -> String {
     match session.dead_reason {
         Some(reason) => format!("{} ({reason})", session.state),
         None if session.rollback_required => format!("{} (rollback required)", session.state),
+        None if session.is_host_silent => format!("{} (host silent)", session.state),
         None => session.state.to_string(),
     }
 }

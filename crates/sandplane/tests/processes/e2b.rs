@@ -172,6 +172,38 @@ async fn metadata_sets_max_unsaved_age() {
 }
 
 #[tokio::test]
+async fn connect_rolls_back_a_sandbox_with_the_automatic_policy() {
+    let adapter = Adapter::start().await;
+    let client = &adapter.cluster.client;
+    let create_options =
+        |value| json!({"templateID": "base", "metadata": {"sandplane.rollback_policy": value}});
+    let reply = adapter.call_api("POST /sandboxes", create_options("always")).await;
+    reply.expect_error(400, "manual or automatic");
+    let sandbox = adapter.create_sandbox(create_options("automatic")).await;
+    let id = get_id(&sandbox);
+    for (rollback_count, is_saved) in [("1", false), ("2", true)] {
+        let session = client.get_session(&id).await.unwrap();
+        if is_saved {
+            client.checkpoint_session(&id, session.epoch).await.unwrap();
+            client
+                .open_guest(&id)
+                .write(sandplane_client::Device::Disk, 0, "a".into())
+                .await
+                .unwrap();
+        }
+        adapter.cluster.kill_vms(session.host.unwrap().as_str()).await.unwrap();
+        let session =
+            client.wait_for_session(&id, |session| session.resume_rolls_back).await.unwrap();
+        let info = adapter.call_sandbox("GET", &sandbox, "").await.expect_status(200);
+        assert_eq!(info["state"], "paused");
+        let info = adapter.call_sandbox("POST", &sandbox, "/connect").await.expect_status(201);
+        assert_eq!(info["metadata"]["sandplane.rollback_count"], rollback_count);
+        let saved_at = session.saved_snapshot.map(|saved| saved.saved_at);
+        assert_eq!(info["metadata"]["sandplane.rolled_back_to"], json!(saved_at));
+    }
+}
+
+#[tokio::test]
 async fn timeout_pauses_a_sandbox_and_only_kill_ends_it() {
     let adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({ "metadata": { "a": "b" } })).await;

@@ -41,3 +41,4 @@ mod tls;
 mod upgrade;
 mod verdicts;
 mod verify;
+mod zone_loss;

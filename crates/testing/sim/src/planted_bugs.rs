@@ -142,6 +142,8 @@ const CATALOG: &[PlantedBug] = &[
         "r14_compaction_hides_lost_log",
         "testing/sim/tests/recovery/archive_comparison.rs",
     ),
+    expect_swarm("r38_policy_ignores_epoch", P5, "unrequested_rollback", 200),
+    expect_test("r38_policy_accepts_recovery", "testing/sim/tests/recovery/rollback_policy.rs"),
     expect_test("r14_manifest_omits_rollback", "testing/sim/tests/recovery/replay.rs"),
     expect_test("r14_discarded_capture_returns", "testing/sim/tests/recovery/lost_log.rs"),
     expect_test("r14_rollback_trusts_first_listing", BACKUPS_TEST),

@@ -101,6 +101,13 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         }),
         rollback_required: session.is_rollback_required(),
         rollback_count: session.rollback_count(),
+        rolled_back_to: session
+            .get_rollback_target_time()
+            .and_then(|time| jiff::Timestamp::from_millisecond(time).ok()),
+        rollback_policy: session.rollback_policy(),
+        rollback_policy_generation: session.rollback_policy_generation(),
+        resume_rolls_back: state.does_resume_roll_back(session),
+        is_host_silent: state.is_host_silent(session),
         reboot_count: session.reboot_count(),
         dead_reason: state.get_dead_reason(session),
         exit_reason: session.exit_reason().map(str::to_owned),

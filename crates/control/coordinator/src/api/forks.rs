@@ -120,7 +120,7 @@ async fn start_child(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let Some(child) = child else { return Ok(()) };
     match resume(node, id, ResumeRequest::with_eviction_count(child.eviction_count())).await {
         Err(ResumeError::Other(error)) => Err(error),
-        Ok(_) | Err(ResumeError::LaterEviction(_)) => Ok(()),
+        Ok(_) | Err(ResumeError::LaterEviction(_) | ResumeError::UnreadLoss(_)) => Ok(()),
     }
 }
 

@@ -15,6 +15,7 @@ mod inspection;
 mod network;
 mod problems;
 mod resume;
+mod rollbacks;
 mod sessions;
 mod snapshots;
 mod store;
@@ -48,6 +49,7 @@ use crate::node::Node;
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
         network::set_network_policy, sessions::set_expiry,
+        rollbacks::set_rollback_policy, rollbacks::confirm_zone_lost,
         verification::verify_session,
         verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
@@ -78,6 +80,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
+        .route("/v1/sessions/{id}/rollback-policy", post(rollbacks::set_rollback_policy))
         .route("/v1/sessions/{id}/expiry", post(sessions::set_expiry))
         .route("/v1/sessions/{id}/network", put(network::set_network_policy))
         .route("/v1/sessions/{id}/checkpoint", post(sessions::checkpoint_session))
@@ -107,6 +110,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/hosts/{id}/confirm-lost", post(hosts::confirm_host_lost))
         .route("/v1/hosts/{id}/remove", post(hosts::remove_host))
         .route("/v1/hosts/{id}/verify", post(fleet::verify_host))
+        .route("/v1/zones/{zone}/confirm-lost", post(rollbacks::confirm_zone_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
         .route("/v1/templates/{name}/tags", post(cluster::update_tags))

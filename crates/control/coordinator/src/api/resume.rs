@@ -9,12 +9,13 @@ use axum::response::IntoResponse;
 use futures::future;
 use http::{HeaderMap, HeaderValue};
 use sandplane_lifecycle::{
-    Accepted, Attempt, CallId, ClusterState, DeadReason, LogIndex, Refusal, ResumeFence,
+    Accepted, Attempt, CallId, ClusterState, DeadReason, Epoch, LogIndex, Refusal, ResumeFence,
     ResumeOptions, SessionCommand, SessionId, SessionState,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::{
-    EVICTION_COUNT_HEADER, parse_eviction_count, parse_request_id,
+    EVICTION_COUNT_HEADER, LOSS_EPOCH_HEADER, parse_eviction_count, parse_loss_epoch,
+    parse_request_id,
 };
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_runtime::Response;
@@ -57,6 +58,8 @@ impl ResumeRequest {
 pub(super) enum ResumeError {
     /// The session has this eviction count, which exceeds the request's.
     LaterEviction(Attempt),
+    /// The session's policy accepts the loss at this epoch, which the request has not read.
+    UnreadLoss(Epoch),
     Other(ApiError),
 }
 
@@ -70,6 +73,9 @@ impl From<ResumeError> for ApiError {
     fn from(error: ResumeError) -> Self {
         match error {
             ResumeError::LaterEviction(count) => to_api_error(Refusal::LaterEviction(count)),
+            ResumeError::UnreadLoss(epoch) => ErrorCode::RollbackRequired.with_message(format_args!(
+"the session has lost its VM, which its rollback_policy accepts; repeat the resume with the header {LOSS_EPOCH_HEADER}: {epoch}"
+)),
             ResumeError::Other(error) => error,
         }
     }
@@ -81,6 +87,7 @@ impl From<ResumeError> for ApiError {
     params(
         ("id" = String, Path),
         ("Sandplane-Eviction-Count" = Option<u64>, Header, description = "The number of the latest eviction that the resume may undo"),
+        ("Sandplane-Loss-Epoch" = Option<u64>, Header, description = "The value of this header in the refusal that the request follows"),
         ("Sandplane-Request-Id" = Option<u64>, Header, description = "A random number that all attempts of one call share"),
     ),
     responses((status = 200, description = "The active session", body = api::Session), (status = "default", description = "Error", body = ApiError))
@@ -96,6 +103,7 @@ pub(super) async fn resume_session(
         options: ResumeOptions {
             allow_rollback,
             epoch,
+            loss_epoch: parse_loss_epoch(&headers)?,
             host,
             skips_peer: skip_peers,
             candidates: Vec::new(),
@@ -106,6 +114,10 @@ pub(super) async fn resume_session(
     let (eviction_count, result) = match resume(&node, &id, request).await {
         Ok((session, count)) => (count, Ok(Json(session))),
         Err(error @ ResumeError::LaterEviction(count)) => (count, Err(ApiError::from(error))),
+        Err(error @ ResumeError::UnreadLoss(epoch)) => {
+            return Ok(([(LOSS_EPOCH_HEADER, HeaderValue::from(epoch.0))], ApiError::from(error))
+                .into_response());
+        }
         Err(ResumeError::Other(error)) => return Err(error),
     };
     Ok(([(EVICTION_COUNT_HEADER, HeaderValue::from(eviction_count.0))], result).into_response())
@@ -159,6 +171,18 @@ async fn make_active(
                 .await
             }
         };
+        if let Ok(Err(Refusal::RollbackRequired(epoch))) = outcome
+            && request.options.epoch.is_none()
+            && !was_applied
+            && node.read(|state| state.may_policy_accept_loss(id, epoch))
+        {
+            if request.eviction_count.is_some() {
+                return Err(ResumeError::UnreadLoss(epoch));
+            }
+            // A request without a fence may accept every loss that precedes its answer.
+            request.options.loss_epoch = Some(epoch);
+            continue;
+        }
         let error = match outcome {
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
                 Ok((session, eviction_count)) if session.state == SessionState::Active => {

@@ -58,6 +58,7 @@ pub(super) async fn create_session(
         disk_bytes,
         metadata,
         max_unsaved_age_seconds,
+        rollback_policy,
         network,
     } = request;
     let metadata = metadata.unwrap_or_default();
@@ -77,6 +78,7 @@ pub(super) async fn create_session(
         disk_bytes,
         metadata,
         max_unsaved_age,
+        rollback_policy,
         candidates: Vec::new(),
         network: network.unwrap_or_default(),
     };
@@ -295,7 +297,7 @@ pub(super) async fn set_expiry(
 }
 
 /// Commits the update of a setting at `expected_generation`, or else at its current generation.
-async fn update_setting(
+pub(super) async fn update_setting(
     node: &Node,
     id: &SessionId,
     expected_generation: Option<Generation>,

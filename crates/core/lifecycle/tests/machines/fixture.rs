@@ -26,6 +26,7 @@ pub(crate) fn create_request(id: &str) -> NewSession {
         disk_bytes: None,
         metadata: BTreeMap::new(),
         max_unsaved_age: None,
+        rollback_policy: None,
         candidates: Vec::new(),
     }
 }
@@ -259,6 +260,7 @@ pub(crate) fn create_rollback(epoch: u64) -> Command {
         get_session_id(),
         ResumeOptions {
             skips_peer: false,
+            loss_epoch: None,
             allow_rollback: true,
             epoch: Some(Epoch(epoch)),
             host: None,

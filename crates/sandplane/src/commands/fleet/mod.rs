@@ -62,10 +62,14 @@ enum FleetCommand {
     /// Attest that a silent host's machine is powered off, so that its sessions settle at once
     ConfirmLost {
         /// The host
-        host: HostId,
+        #[arg(required_unless_present = "zone", requires = "incarnation")]
+        host: Option<HostId>,
         /// The incarnation that `fleet hosts` showed before the machine was powered off
-        #[arg(long, value_name = "N")]
-        incarnation: u64,
+        #[arg(long, value_name = "N", requires = "host")]
+        incarnation: Option<u64>,
+        /// Attest that all hosts of this zone are powered off
+        #[arg(long, conflicts_with_all = ["host", "incarnation"])]
+        zone: Option<sandplane_lifecycle::Zone>,
     },
     /// Take a lost host that is gone for good off the lists and alerts
     Remove {
@@ -140,7 +144,15 @@ pub(crate) async fn run_fleet_command(arguments: FleetArguments) -> anyhow::Resu
             let generation = target.resolve_generation(&client).await?;
             client.undrain_host(&target.host, generation).await?
         }
-        FleetCommand::ConfirmLost { host, incarnation } => {
+        FleetCommand::ConfirmLost { zone: Some(zone), .. } => {
+            let list = HostList { hosts: client.confirm_zone_lost(&zone).await? };
+            return format
+                .print_result(&list, format_hosts(&list.hosts))
+                .context(crate::RequestApplied);
+        }
+        FleetCommand::ConfirmLost { host, incarnation, zone: None } => {
+            let (host, incarnation) =
+                host.zip(incarnation).expect("the parser requires both without a zone");
             client.confirm_host_lost(&host, Incarnation(incarnation)).await?
         }
         FleetCommand::Remove { host } => {

@@ -184,6 +184,7 @@ impl Preloader {
                 snapshot: None,
                 tag: None,
                 max_unsaved_age: None,
+                rollback_policy: None,
                 network: Default::default(),
                 id: id.clone(),
                 template: session.template.as_ref().map(|template| template.name.clone()),

@@ -46,6 +46,12 @@ impl Monitor {
             Command::Session(SessionCommand::Resume(_, options, _)) if options.allow_rollback => {
                 options.epoch
             }
+            Command::Session(SessionCommand::Resume(id, options, _)) => {
+                let has_consent = committed.get_session(id).is_some_and(|session| {
+                    session.rollback_policy() == sandplane_lifecycle::RollbackPolicy::Automatic
+                });
+                options.epoch.or(options.loss_epoch).filter(|_| has_consent)
+            }
             _ => None,
         };
         let is_late_duplicate = completed_resumes.is_late_duplicate(&command);
@@ -339,7 +345,10 @@ impl Change<'_> {
 
     /// Checks that a rollback starts only by a command that accepts one at the current epoch.
     fn check_rollback_request(&self, accepted_epoch: Option<Epoch>) -> Result<(), Finding> {
-        let Some(previous) = self.previous.filter(|it| it.is_rollback_required()) else {
+        let Some(previous) = self.previous.filter(|previous| {
+            previous.is_rollback_required()
+                || (previous.exists() && previous.dead_reason().is_some())
+        }) else {
             return Ok(());
         };
         require!(

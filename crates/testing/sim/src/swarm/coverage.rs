@@ -99,6 +99,7 @@ pub const EXPECTED_COVERAGE: &[&str] = &[
     "loan_ended",
     "lost_page_repaired",
     "manifest_damaged",
+    "automatic_rollback_seen",
     "max_unsaved_age_checkpoint_started",
     "newest_capture_missing",
     "node_exited_after_error",

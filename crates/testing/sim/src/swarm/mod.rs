@@ -4,6 +4,7 @@
 //! the end of all drains; an audit of every session; a guest that writes without requests; and the
 //! check for leaks. Some runs instead lose all replicas repeatedly, and recover.
 
+mod automatic_rollback;
 mod caches;
 mod coverage;
 mod damage_allowance;
@@ -25,6 +26,7 @@ use sandplane_lifecycle::LeaseState;
 use sandplane_runtime::Task;
 use sandplane_workload::{RandomLoad, RandomLoadConfig};
 
+use self::automatic_rollback::AutomaticRollback;
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
 use self::family::Family;
 use crate::{
@@ -55,6 +57,8 @@ pub struct Plan {
     pub has_foreign_vm: bool,
     /// Whether further clients fork sessions and name snapshots.
     pub has_family: bool,
+    /// Whether a further client uses a session with the automatic rollback policy.
+    pub has_automatic_rollback: bool,
     /// Whether an operator drains all hosts once the sessions have settled.
     pub drains_all_hosts: bool,
     /// The faults.
@@ -103,10 +107,11 @@ impl Plan {
         self.prepare_cluster(cluster).await;
         let _archive_check = cluster.operator_runtime().spawn(cluster.clone().watch_archive());
 
+        let automatic_rollback = AutomaticRollback::new(self, cluster);
         let family = Family::new(self, cluster);
         let clients = join(
             join(join_all(self.spawn_clients(cluster, load)), family.run(self.duration)),
-            self.update_network_policies(cluster),
+            join(self.update_network_policies(cluster), automatic_rollback.run_load()),
         );
         let settle = async {
             inject_faults(cluster, &self.faults, self.duration).await;
@@ -114,7 +119,7 @@ impl Plan {
         };
         let (_, healed_at) = join(clients, settle).await;
         join(
-            self.check_recovery(cluster, load, family, healed_at),
+            self.check_recovery(cluster, load, family, &automatic_rollback, healed_at),
             caches::wait_until_purged(cluster),
         )
         .await;
@@ -126,6 +131,7 @@ impl Plan {
         cluster: &Cluster,
         load: &RandomLoad,
         family: Family<'_>,
+        automatic_rollback: &AutomaticRollback<'_>,
         healed_at: Duration,
     ) {
         let (world, runtime) = (cluster.world(), cluster.client_runtime());
@@ -135,6 +141,7 @@ impl Plan {
         self.wait_for_idle_guests(cluster).await;
         load.audit(&runtime, &cluster.create_client(runtime.clone()), bound).await;
         family.audit(bound).await;
+        automatic_rollback.audit_session(bound).await;
         if self.damages_objects() {
             // The snapshot of an active session stays corrupt until it is replaced or verified.
             cluster.require_completion("a verification", bound, cluster.verify_snapshots()).await;

@@ -21,6 +21,8 @@ use crate::{ClusterConfig, Node};
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
 /// One of this many seeds loses all replicas.
 const RECOVERY_SEED_INTERVAL: u64 = 10;
+/// One of this many seeds has a session with the automatic rollback policy.
+const AUTOMATIC_ROLLBACK_SEED_INTERVAL: u64 = 5;
 /// The stream of random numbers for a rolling upgrade.
 const UPGRADE_STREAM: u64 = 28_000;
 /// The stream of random numbers that decides whether sessions are forked.
@@ -72,6 +74,9 @@ impl Plan {
         if !has_family {
             add_capacity_pressure(seed, &mut cluster, load.session_count / host_count);
         }
+        let has_automatic_rollback = seed % AUTOMATIC_ROLLBACK_SEED_INTERVAL == 1;
+        cluster.capacity.max_vms +=
+            u32::from(has_automatic_rollback) * super::automatic_rollback::MAX_VM_COUNT;
         cluster.guest_send_interval = seed.is_multiple_of(3).then_some(Duration::from_millis(200));
         let dead_replica = rng.draw_one(&[Node::Leader, Node::Replica(1), Node::Replica(3)]);
         Self {
@@ -79,6 +84,7 @@ impl Plan {
             has_recoveries: seed % RECOVERY_SEED_INTERVAL == RECOVERY_SEED_INTERVAL - 1,
             load,
             has_family,
+            has_automatic_rollback,
             client_count: rng.random_range(1..=5),
             client_timeout: rng.draw_millis(500..=16_000),
             duration: FAULT_PHASE_DURATION,

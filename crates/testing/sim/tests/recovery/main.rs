@@ -15,5 +15,6 @@ mod inventories;
 mod lost_log;
 mod removals;
 mod replay;
+mod rollback_policy;
 mod slow_store;
 mod support;

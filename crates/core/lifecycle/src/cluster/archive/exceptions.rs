@@ -58,6 +58,7 @@ impl Command {
             ) => (true, false),
             Self::Session(
                 SessionCommand::UpdateMaxUnsavedAge { .. }
+                | SessionCommand::UpdateRollbackPolicy { .. }
                 | SessionCommand::UpdateExpiryPolicy { .. },
             ) => (true, false),
             // A VM may follow a policy that a recovery then loses, unless a client was told so.

@@ -109,6 +109,7 @@ impl Transaction<'_> {
             child.spec = self.state.shared_specs.share_spec(child.spec, &self.state.templates);
             child.idle_timeout = idle_timeout.or(parent.idle_timeout);
             child.extension_mut().max_unsaved_age = parent.max_unsaved_age();
+            child.set_rollback_policy(parent.rollback_policy());
             child.set_initial_policy(parent.network().get_policy().clone());
             self.store_session(child);
         }

@@ -182,6 +182,7 @@ impl Transaction<'_> {
             return Err(Refusal::HostAlive(id.clone()));
         }
         let lease = LeaseId { host: id.clone(), incarnation, generation: lease.generation };
+        self.record_confirmed_loss(&lease);
         self.degrade_lease(&lease, LeaseState::Lost)
     }
 

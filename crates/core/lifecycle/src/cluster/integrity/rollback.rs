@@ -5,12 +5,15 @@
 //! on any report of damage.
 
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, Integrity, Refusal, RulesVersion, SavedSnapshot, Session, VmId};
+use crate::{
+    ClusterState, Integrity, LeaseId, Refusal, RulesVersion, SavedSnapshot, Session, VmId,
+};
 
 impl Session {
     /// After a recovery, a host that is away can have a VM without a record.
     fn may_have_former_vm(&self) -> bool {
-        self.activated.is_some() || self.is_unverified
+        (self.activated.is_some() && !self.extension().last_vm.is_confirmed_lost)
+            || self.is_unverified
     }
 
     /// Returns whether the host of its starting VM must verify the saved snapshot.
@@ -41,6 +44,7 @@ impl ClusterState {
             session.saved().is_some_and(|saved| saved.integrity != Integrity::Intact)
                 || self.is_template_damage_unexamined(session);
         if session.may_have_former_vm()
+            && session.saved.is_some()
             && may_be_damaged
             && self.rules_version >= RulesVersion::Version4
         {
@@ -51,9 +55,24 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    /// Records that the VMs under `lease` are gone with their machine, so that their rollbacks verify nothing.
+    pub(crate) fn record_confirmed_loss(&mut self, lease: &LeaseId) {
+        if !self.state.has_version5_rules() {
+            return;
+        }
+        self.update_sessions_on_host(&lease.host, |_, session| {
+            if session.activated.as_ref().is_some_and(|vm| vm.placement.follows(lease)) {
+                session.extension_mut().last_vm.is_confirmed_lost = true;
+            }
+        });
+    }
+
     /// Makes each host of the rollback that has just started verify the saved snapshot.
     pub(crate) fn require_host_verification(&self, session: &mut Session) {
-        if session.may_have_former_vm() && self.state.has_version5_rules() {
+        if session.may_have_former_vm()
+            && session.saved.is_some()
+            && self.state.has_version5_rules()
+        {
             session.extension_mut().integrity.verified_rollback_epoch =
                 session.starting.as_ref().and_then(|vm| vm.rollback_epoch);
         }

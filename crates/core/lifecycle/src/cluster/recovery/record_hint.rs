@@ -102,10 +102,11 @@ impl Session {
         self.extension().recovery.last_rollback.is_some_and(|it| it.has_discarded(capture))
     }
 
-    /// Records that `vm` has been activated from the saved snapshot by a rollback.
+    /// Records that `vm` has been activated from the saved snapshot, or else the template, by a rollback.
     pub(crate) fn record_rollback(&mut self, vm: VmId) {
+        let snapshot = self.saved_id().unwrap_or(SnapshotId::INHERITED);
         self.extension_mut().recovery.last_rollback =
-            self.saved_id().map(|snapshot| Rollback { vm, snapshot, kept_vm: None });
+            Some(Rollback { vm, snapshot, kept_vm: None });
     }
 
     /// Records that a rollback continues on the activated VM, which was adopted after a restore.

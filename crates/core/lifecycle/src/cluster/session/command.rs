@@ -95,6 +95,19 @@ pub enum SessionCommand {
         #[tag(3)]
         age: Option<Duration>,
     },
+    /// Sets who consents to a session's rollbacks.
+    #[tag(60)]
+    UpdateRollbackPolicy {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The expected version of its policy.
+        #[tag(2)]
+        generation: Generation,
+        /// The new policy.
+        #[tag(3, required)]
+        policy: crate::RollbackPolicy,
+    },
     /// Replaces what a session's guest may reach.
     #[tag(20)]
     UpdateNetworkPolicy {
@@ -146,6 +159,9 @@ impl SessionCommand {
             Self::UpdateMaxUnsavedAge { session, generation, age } => {
                 transaction.update_max_unsaved_age(&session, generation, age)
             }
+            Self::UpdateRollbackPolicy { session, generation, policy } => {
+                transaction.update_rollback_policy(&session, generation, policy)
+            }
             Self::UpdateNetworkPolicy { session, generation, policy } => {
                 transaction.set_network_policy(&session, generation, policy)
             }
@@ -188,6 +204,13 @@ impl SubjectCommand for SessionCommand {
                         || state
                             .get_session(id)
                             .is_some_and(|session| session.is_rollback_required())) =>
+            {
+                EventCause::Rollback
+            }
+            Self::Resume(id, options, _)
+                if state.get_session(id).is_some_and(|session| {
+                    session.is_rollback_accepted_by_policy(options) && !session.is_vm_unsavable()
+                }) =>
             {
                 EventCause::Rollback
             }
@@ -238,6 +261,9 @@ pub struct NewSession {
     /// The hosts for a new VM, as ranked by the proposer.
     #[tag(10)]
     pub candidates: Vec<Candidate>,
+    /// Who consents to its rollbacks, if not each resume.
+    #[tag(60)]
+    pub rollback_policy: Option<crate::RollbackPolicy>,
     /// What its guest may reach.
     #[tag(20)]
     pub network: NetworkPolicy,
@@ -258,6 +284,9 @@ pub struct ResumeOptions {
     /// The expected epoch.
     #[tag(2)]
     pub epoch: Option<Epoch>,
+    /// The epoch at which the request has found the VM lost. Unlike `epoch`, it need not be current.
+    #[tag(60)]
+    pub loss_epoch: Option<Epoch>,
     /// The only host on which a new VM may start.
     #[tag(3)]
     pub host: Option<HostId>,

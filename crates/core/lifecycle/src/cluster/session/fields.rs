@@ -19,6 +19,8 @@ pub(crate) struct SessionExtension {
     pub(crate) integrity: integrity::SessionFields,
     #[tag(3)]
     pub(crate) recovery: recovery::SessionFields,
+    #[tag(60)]
+    pub(crate) rollback: super::rollback_policy::SessionFields,
     #[tag(4)]
     pub(crate) idle_timeout_generation: Generation,
     /// Number of guest reboots in all VMs of the session.
@@ -60,6 +62,9 @@ pub(crate) struct VmStatus {
     /// The latest incarnation that searched for the VM and did not find it.
     #[tag(2)]
     pub(crate) absent_in: Option<Incarnation>,
+    /// Whether an operator has stated that its machine is off, and it has not been reported since.
+    #[tag(60)]
+    pub(crate) is_confirmed_lost: bool,
     /// Whether the VM must rewrite its pages because the template may be damaged.
     #[tag(3)]
     pub(crate) is_template_suspect: bool,

@@ -24,6 +24,7 @@ pub(crate) mod resume;
 pub(crate) mod resume_plan;
 pub(crate) mod resume_stage;
 pub(crate) mod retention;
+pub(crate) mod rollback_policy;
 pub(crate) mod shared_specs;
 pub(crate) mod tombstones;
 pub(crate) mod transitions;

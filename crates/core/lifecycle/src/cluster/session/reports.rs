@@ -204,7 +204,10 @@ impl Transaction<'_> {
         if starting.rollback_epoch.is_some() {
             record_coverage("rollback_completed");
             session.retire_activated_vm();
-            session.rollback_count += 1;
+            let has_time = self.state.has_version5_rules();
+            session.count_rollback(
+                session.saved().filter(|_| has_time).map(|saved| saved.unix_millis),
+            );
             if self.has_version4_rules() {
                 session.record_rollback(starting.placement.vm);
             }
@@ -272,6 +275,9 @@ impl Transaction<'_> {
             session.epoch = session.epoch.next();
             if vm.eviction.is_some() {
                 session.attempt = session.attempt.next();
+            }
+            if session.extension().last_vm.is_confirmed_lost {
+                session.extension_mut().last_vm.is_confirmed_lost = false;
             }
             session.clear_unsavable_vm();
             session.clear_restore_attempts();

@@ -83,7 +83,8 @@ impl Transaction<'_> {
                 self.start_vm(session, options.host, &options.candidates, None)?
             }
             ResumePlan::RollBack => {
-                self.start_vm(session, options.host, &options.candidates, options.epoch)?;
+                let epoch = options.epoch.or(Some(session.epoch));
+                self.start_vm(session, options.host, &options.candidates, epoch)?;
                 self.require_host_verification(session);
             }
             ResumePlan::ReturnToVm => {
@@ -124,7 +125,7 @@ impl Transaction<'_> {
     /// Records that a client has accepted the state of the activated VM at `epoch`, after a recovery.
     fn accept_adopted_vm(&self, session: &mut Session, epoch: Option<Epoch>) {
         session.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
-        session.rollback_count += 1;
+        session.count_rollback(None);
         (session.is_unverified, session.has_lost_vm) = (false, false);
         if self.has_version4_rules() {
             session.record_rollback_to_adopted_vm();

@@ -16,7 +16,7 @@ pub enum ResumePlan {
     JoinRestore,
     /// A new VM restores the saved snapshot. This and `RollBack` can still find no host.
     Restore,
-    /// A new VM restores the saved snapshot, and replaces any former VM once it is active.
+    /// A new VM restores the saved snapshot or else the template, and replaces any former VM once it is active.
     RollBack,
     /// The activated VM serves, which ends its eviction if it has one.
     ReturnToVm,
@@ -32,7 +32,8 @@ impl ClusterState {
         options: &ResumeOptions,
         fence: Option<ResumeFence>,
     ) -> Result<ResumePlan, Refusal> {
-        if session.dead_reason() != Some(DeadReason::VmUnsavable) {
+        let may_restart = session.may_restart_from_template();
+        if session.dead_reason() != Some(DeadReason::VmUnsavable) && !may_restart {
             session.check_not_dead()?;
         }
         let has_version4_rules = self.rules_version >= RulesVersion::Version4;
@@ -54,6 +55,9 @@ impl ClusterState {
             options.epoch.map_or(Ok(()), |epoch| session.check_epoch(epoch))?;
             session.check_no_later_eviction(fence)?;
             return Ok(ResumePlan::ReturnToUnsavableVm);
+        }
+        if may_restart {
+            return self.check_rollback_consent(session, options).map(|()| ResumePlan::RollBack);
         }
         session.check_not_dead()?;
         if session.is_rollback_required() {
@@ -96,7 +100,8 @@ impl ClusterState {
     ) -> Result<(), Refusal> {
         let is_current =
             options.epoch == Some(session.epoch) || is_bug_planted("r7_rollback_ignores_epoch");
-        if !options.allow_rollback || !is_current {
+        let is_requested = options.allow_rollback && is_current;
+        if !is_requested && !session.is_rollback_accepted_by_policy(options) {
             return Err(Refusal::RollbackRequired(session.epoch));
         }
         self.check_recovered_rollback(session)

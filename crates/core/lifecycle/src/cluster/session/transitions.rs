@@ -27,6 +27,7 @@ impl Transaction<'_> {
             return deleted.check_not_dead();
         }
         let max_unsaved_age = request.max_unsaved_age;
+        let rollback_policy = request.rollback_policy.unwrap_or_default();
         let policy = request.network.clone();
         let candidates = std::mem::take(&mut request.candidates);
         let (snapshot, tag) = (request.snapshot.clone(), request.tag.clone());
@@ -44,6 +45,7 @@ impl Transaction<'_> {
         }
         session.set_template_tag(tag.unwrap_or_default());
         session.set_max_unsaved_age(max_unsaved_age)?;
+        session.set_rollback_policy(rollback_policy);
         session.set_initial_policy(policy);
         self.start_vm(&mut session, None, &candidates, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);

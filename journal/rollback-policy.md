@@ -1,0 +1,41 @@
+# Consent to rollbacks in advance
+
+## Problem
+
+With default timeouts, a resume returned a dead host's binding for 124 s. Each session then needed a native call that no E2B SDK can make, and
+openai-agents continued in a new, empty sandbox. A session that was never saved was dead.
+
+## Who starts the rollback
+
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| The leader, when the lease expires | Gives up VMs that no one is waiting for, whose host may still return, and starts a zone's restores at once. |
+| Any resume, in `apply` | The late duplicate of a resume that succeeded before the loss would accept it. That is the planted bug `r38_policy_ignores_epoch`. |
+| The client reads the session after a 409, and sends `allow_rollback` | A concurrent change to `manual` would not stop it, and each refusal of a manual session costs a read. |
+| The 409 has the epoch in a header, which the call sends back | Chosen. It is the exchange that fences evictions, and `apply` checks the policy. |
+
+A request without the fencing headers has never been protected from its duplicates, so the replica reads the epoch for it. That keeps `curl` and the guest proxy at one call.
+
+## A session that was never saved
+
+Only the policy restarts it. Letting `allow_rollback` do so would turn a documented refusal into an empty sandbox for programs that accept every rollback, and `vm_exited` would no longer be
+final for anyone. The owner of a manual session can set the policy after the loss.
+
+The E2B adapter applies `envs` inside the guest, so a restart would silently drop them. Storing them in the session would put secrets in the log. The create takes a checkpoint instead.
+
+## A silent host
+
+| Option | Result |
+|---|---|
+| 503 for a suspect host | Not built. In a partition of the heartbeats alone, every resume of a working VM would fail. |
+| The replica probes the guest first | Not built. A replica that is cut off from the host learns nothing, and each such resume waits for the probe's timeout. |
+| 200 with `is_host_silent` | Chosen |
+
+The first run of a handle against a dead host served again 15 s after the lease, against a target of 5 s. Its request hung on an open connection, and its watch only noticed a session that had left the host, which an
+`unreachable` one has not. The watch now ends then too, and polls each second while the host is silent. A handle that has failed once probes such a host instead of sending the request.
+
+## Verification
+
+A confirmed loss skips the verification, since the machine's VMs are gone. A lease that is lost by silence does not. See [rollback-verification.md](rollback-verification.md).
