@@ -18,7 +18,7 @@ from harness.data_support import IS_CONTROL, describe_session
 
 
 def check_drain():
-    cluster = Cluster(2)
+    cluster = Cluster(2, host_flags="--read-back")
     session = cluster.create_session("s1", os.urandom(32 * MIB))
     cluster.checkpoint_session("s1")
     cluster.set_store_profile(download_bandwidth="4MB")

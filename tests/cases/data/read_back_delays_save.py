@@ -19,7 +19,7 @@ from harness.data_support import IS_CONTROL, describe_session
 
 
 def check_save():
-    cluster = Cluster(2, SHORT_LEASE_FLAGS)
+    cluster = Cluster(2, SHORT_LEASE_FLAGS, host_flags="--read-back")
     session = cluster.create_session("s1", b"old" + os.urandom(160 * MIB))
     cluster.checkpoint_session("s1")
     manifests = set(cluster.list_objects(".manifest"))

@@ -16,7 +16,7 @@ from harness.data_support import IS_CONTROL
 
 
 def check_invalid_reads():
-    cluster = Cluster(2)
+    cluster = Cluster(2, host_flags="--read-back")
     session = cluster.create_session("s1", os.urandom(48 * MIB))
     host = cluster.hosts[session["host"]]
     cluster.checkpoint_session("s1")
