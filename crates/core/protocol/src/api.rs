@@ -405,6 +405,9 @@ pub struct Host {
     /// Number of lost VMs for which its restarted agent has yet to search. They delay a drain.
     #[serde(default)]
     pub unconfirmed_vm_count: u64,
+    /// Whether it drains and has no VM left. Its disk is needed until it is `drained`.
+    #[serde(default)]
+    pub is_safe_to_reboot: bool,
 }
 
 /// Response of `GET /v1/hosts`.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use sandplane_client::Device;
 use sandplane_lifecycle::HostState;
 
+use crate::roll::{start_roll, wait_for_exit_code};
 use crate::support::{Sandbox, TestCluster, wait_until};
 
 /// Saves a sandbox, damages its largest pack, and evicts it. Returns that pack's path and intact bytes.
@@ -57,6 +58,27 @@ async fn restarted_host_repairs_its_pinned_pack_before_it_is_drained() {
     assert!(fs::read(path).unwrap() == original);
 
     cluster.destroy_host(&host).await;
+    sandbox.resume(Some(&cluster.get_other_host(&host))).await;
+    sandbox.verify().await;
+}
+
+#[tokio::test]
+async fn roll_that_keeps_the_disks_runs_its_command_before_the_scrub() {
+    let cluster = TestCluster::start().await;
+    let (mut sandbox, path, original) = evict_with_damaged_pack(&cluster).await;
+    // The scrub can neither read nor replace this object.
+    fs::remove_file(&path).unwrap();
+    fs::create_dir_all(path.join("child")).unwrap();
+    let (client, host) = (&cluster.client, sandbox.get_host());
+    let mut roll = start_roll(&cluster, &format!("--keep-disks --no-restart --only {host}"));
+    assert_eq!(wait_for_exit_code(&mut roll).await, Some(0));
+
+    client.drain_host(&host, client.get_host(&host).await.unwrap().generation).await.unwrap();
+    let draining_host = client.get_host(&host).await.unwrap();
+    assert_eq!((draining_host.state, draining_host.is_safe_to_reboot), (HostState::Draining, true));
+    fs::remove_dir_all(&path).unwrap();
+    client.wait_for_host_state(&host, HostState::Drained).await.unwrap();
+    assert!(fs::read(path).unwrap() == original);
     sandbox.resume(Some(&cluster.get_other_host(&host))).await;
     sandbox.verify().await;
 }

@@ -12,7 +12,7 @@ use crate::support::{SECOND, Sandbox, TestCluster, create_command, wait_until};
 /// Logs the host, and fails while a file `HOST.fail` exists.
 const SCRIPT: &str = "echo \"$ROLL_HOST\" >> rolled; test ! -e \"$ROLL_HOST.fail\"";
 
-fn start_roll(cluster: &TestCluster, options: &str) -> Child {
+pub(crate) fn start_roll(cluster: &TestCluster, options: &str) -> Child {
     let directory = cluster.get_directory();
     let mut command = create_command(&format!("fleet roll {options} -- /bin/sh -c"));
     command.arg(SCRIPT).current_dir(directory).env("SANDPLANE_CLUSTER", directory);
@@ -27,7 +27,7 @@ async fn list_states(cluster: &TestCluster) -> Vec<HostState> {
     cluster.client.list_hosts().await.unwrap().iter().map(|host| host.state).collect()
 }
 
-async fn wait_for_exit_code(roll: &mut Child) -> Option<i32> {
+pub(crate) async fn wait_for_exit_code(roll: &mut Child) -> Option<i32> {
     wait_until("the roll has ended", async || roll.try_wait().unwrap().is_some()).await;
     roll.wait().unwrap().code()
 }

@@ -177,5 +177,6 @@ pub(super) fn to_api_host(host: &Host) -> api::Host {
         vm_count: host.vm_count() - host.count_unconfirmed_vms(),
         zone: host.zone().cloned(),
         unconfirmed_vm_count: host.count_unconfirmed_vms(),
+        is_safe_to_reboot: host.is_safe_to_reboot(),
     }
 }

@@ -49,6 +49,10 @@ pub(super) struct RollArguments {
     /// Do not wait for a restart of the host agent after the command
     #[arg(long)]
     no_restart: bool,
+    /// The command keeps each host's data directory, so wait only until the host has no VM, and not for the
+    /// scrub of its pins
+    #[arg(long)]
+    keep_disks: bool,
     /// The program and its arguments. The environment variable ROLL_HOST names the host
     #[arg(last = true, required = true, value_name = "COMMAND")]
     program: Vec<String>,
@@ -134,11 +138,12 @@ fn group_steps_by_zone(
     groups
 }
 
-fn is_drained(host: &Host) -> bool {
-    host.state == HostState::Drained
-}
-
 impl Roll<'_> {
+    /// Returns whether the command can run for `host` without a loss.
+    fn is_drained(&self, host: &Host) -> bool {
+        host.state == HostState::Drained || (self.arguments.keep_disks && host.is_safe_to_reboot)
+    }
+
     async fn roll_host(&self, id: &HostId, mut step: Step) -> anyhow::Result<()> {
         while !matches!(step, Step::Done) {
             step = self.run_step(id, step).await?;
@@ -165,13 +170,13 @@ impl Roll<'_> {
             Step::Drain { drain } => {
                 self.report(id, "draining");
                 self.request_drain(id, drain).await?;
-                self.wait_for_host(id, drain, "the drain", is_drained).await?;
+                self.wait_for_host(id, drain, "the drain", |host| self.is_drained(host)).await?;
                 Step::RunCommand { drain }
             }
             Step::RunCommand { drain } => {
                 // An interrupted command may have left the host down.
                 let is_empty = |host: &Host| {
-                    host.state != HostState::Draining
+                    (host.state != HostState::Draining || self.is_drained(host))
                         && host.vm_count + host.unconfirmed_vm_count == 0
                 };
                 let host = self.wait_for_host(id, drain, "the drain", is_empty).await?;
@@ -182,7 +187,7 @@ impl Roll<'_> {
             Step::AwaitReturn { drain, previous_incarnation } => {
                 self.report(id, "waiting for its agent");
                 let has_returned = |host: &Host| {
-                    is_drained(host)
+                    self.is_drained(host)
                         && (self.arguments.no_restart || host.incarnation > previous_incarnation)
                 };
                 self.wait_for_host(id, drain, "the agent's restart", has_returned).await?;
@@ -211,10 +216,10 @@ impl Roll<'_> {
         let polling = async {
             loop {
                 let problem = self.client.verify_host(id).await?.problem;
-                let Host { state, health, .. } = self.get_host_under(id, drain).await?;
+                let host @ Host { state, health, .. } = &self.get_host_under(id, drain).await?;
                 let problem = match problem {
                     Some(problem) => problem,
-                    None if state != HostState::Drained => format!("the host is {state}"),
+                    None if !self.is_drained(host) => format!("the host is {state}"),
                     None if health.is_store_fault() => format!("the host reports {health}"),
                     None => return Ok(()),
                 };
