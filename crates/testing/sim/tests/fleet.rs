@@ -298,11 +298,11 @@ fn partitions_meet_their_bounds_on_missed_requests() {
     (0..50).for_each(|seed| assert_no_known_max_needed("heartbeat-partition-store", seed));
 }
 
-/// An expected failure (journal/read-back.md).
+/// An expected failure (journal/pins.md).
 #[test]
 #[should_panic(expected = "needs a known_max")]
 fn waves_meet_their_latency_bounds() {
-    assert_no_known_max_needed("idle-wave", 0);
+    assert_no_known_max_needed("fleet-roll", 0);
 }
 
 #[test]
