@@ -42,8 +42,11 @@ impl Monitor {
         let mut truth = session.and_then(|id| state.sessions.get_mut(id));
         // A PUT for a capture that was already saved is a repair from a cache, and no VM's upload.
         let put = (machine.name().to_owned(), key.to_owned());
-        let is_saved =
-            || truth.as_ref().is_some_and(|truth| parse_writer(key) <= truth.get_saved_id());
+        let is_saved = || {
+            let saves =
+                truth.iter().flat_map(|truth| truth.saved.iter().chain(&truth.earlier_saves));
+            truth.is_some() && parse_writer(key) <= saves.map(|saved| saved.id).max()
+        };
         match (event, state.repair_puts.iter().position(|repair| *repair == put)) {
             (StoreEvent::PutStarted, _) if is_saved() => return state.repair_puts.push(put),
             (StoreEvent::PutEnded, Some(index)) => return drop(state.repair_puts.remove(index)),
