@@ -42,8 +42,9 @@ def run_round(dev, round_index):
     """Return the unnamed sessions that need a rollback, and those of them that lost an acknowledged write."""
     call_api, stop_event = create_api_caller(dev), threading.Event()
     session_ids = [f"r{round_index}-s{index:02}" for index in range(SESSION_COUNT)]
-    for session_id in session_ids:
-        assert call_api("POST", "sessions", {"id": session_id}).status == 201, f"cannot create {session_id}"
+    # Each create and delete waits for the archived log, so they run concurrently.
+    for create in [start_task(call_api, "POST", "sessions", {"id": session_id}) for session_id in session_ids]:
+        assert create.result().status == 201, f"cannot create a session: {create.result()}"
     writers = {session_id: start_task(write_counters, call_api, session_id, stop_event) for session_id in session_ids}
     time.sleep(1.5)
     if IS_CONTROL:
@@ -66,7 +67,8 @@ def run_round(dev, round_index):
             assert response.status == 200, f"read of {session_id}: {response}"
             if (counter := int(response.body.strip(b"\0") or 0)) < writer.result():
                 lost_writes[session_id] = f"read {counter}, acknowledged {writer.result()}"
-        call_api("DELETE", f"sessions/{session_id}")
+    for delete in [start_task(call_api, "DELETE", f"sessions/{session_id}") for session_id in session_ids]:
+        delete.result()
     return unsaved_ids, lost_writes
 
 
