@@ -8,8 +8,8 @@ use sandplane_lifecycle::{Epoch, Generation, HostId, Incarnation, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Cluster, CreateSession, DeleteSession, ExpectedEpoch, ExpectedGeneration, ExpectedIncarnation,
-    Expiry, Host, HostList, ListSessions, ResumeSession, Session, SessionList, SetExpiry,
-    SetIdleTimeout, SetMaxUnsavedAge, Template, TemplateList,
+    Expiry, Host, HostList, ListSessions, MigrateSession, ResumeSession, Session, SessionList,
+    SetExpiry, SetIdleTimeout, SetMaxUnsavedAge, Template, TemplateList,
 };
 use sandplane_runtime::Runtime;
 use serde::Serialize;
@@ -118,6 +118,15 @@ impl Client {
     ) -> Result<Session, ClientError> {
         let path = format!("/v1/sessions/{id}/evict");
         self.post_json(path, &ExpectedEpoch { epoch }, Latency::Consensus).await
+    }
+
+    /// Moves a running session to another host, and returns its new binding once that host serves it.
+    pub async fn migrate_session(
+        &self,
+        id: &SessionId,
+        request: &MigrateSession,
+    ) -> Result<Session, ClientError> {
+        self.post_json(format!("/v1/sessions/{id}/migrate"), request, Latency::Transfer).await
     }
 
     /// Returns once every write acknowledged before the call is saved.

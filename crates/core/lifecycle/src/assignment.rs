@@ -43,6 +43,17 @@ pub enum Intent {
     Retire,
 }
 
+/// The two VMs of a migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Numbered)]
+pub struct MigrationVms {
+    /// The activated VM.
+    #[tag(1)]
+    pub source: VmId,
+    /// The VM that receives its state.
+    #[tag(2)]
+    pub destination: VmId,
+}
+
 /// The committed state of one VM. A VM without an assignment is frozen and kept.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct Assignment {
@@ -52,7 +63,7 @@ pub struct Assignment {
     /// The VM.
     #[tag(2)]
     pub vm: VmId,
-    /// The session's epoch.
+    /// The session's epoch, or the VM's id if that is higher.
     #[tag(3)]
     pub epoch: Epoch,
     /// The host incarnation under whose lease the VM may run.
@@ -142,6 +153,15 @@ pub struct Assignment {
     /// A host that may have `saved`. A replica adds it to a `Restore` that it sends; no state has it.
     #[tag(40)]
     pub peer: Option<PeerGrant>,
+    /// The migration of which the VM is the source or the destination.
+    #[tag(50)]
+    pub migration: Option<MigrationVms>,
+    /// Opens the source to the destination. A replica adds it, like `peer`.
+    #[tag(51)]
+    pub migration_grant: Option<PeerGrant>,
+    /// Whether the host drains, and must report [`VmEvent::Departing`](crate::VmEvent::Departing).
+    #[tag(52)]
+    pub is_departure_requested: bool,
 }
 
 impl Assignment {
@@ -153,6 +173,11 @@ impl Assignment {
     /// Returns whether the VM waits for an entry after `previous_index`, up to `archived_index`.
     pub fn is_released_between(&self, previous_index: LogIndex, archived_index: LogIndex) -> bool {
         previous_index < self.required_index && self.required_index <= archived_index
+    }
+
+    /// Returns the VM to which this one migrates.
+    pub fn get_migration_destination(&self) -> Option<VmId> {
+        self.migration.filter(|vms| vms.source == self.vm).map(|vms| vms.destination)
     }
 
     /// Returns the epoch at which the VM's present eviction or deferred drain began.

@@ -95,6 +95,16 @@ pub enum VmEvent {
     /// The VM is frozen for its eviction, and the pages of several captures in a row were unreadable.
     #[tag(18)]
     Unsavable,
+    /// The answer to [`Assignment::is_departure_requested`](crate::Assignment::is_departure_requested).
+    #[tag(50)]
+    Departing {
+        /// Whether the VM is in use or has unsaved requests, so that it should migrate.
+        #[tag(1)]
+        is_busy: bool,
+    },
+    /// The migration to this destination VM has passed its deadline, or its source has exited.
+    #[tag(51)]
+    MigrationStalled(VmId),
 }
 
 /// Maximum length of an error message in the log.

@@ -30,7 +30,7 @@ mod timeouts;
 mod vm;
 
 pub use archive_position::{ArchivePosition, TimelineId};
-pub use assignment::{Assignment, AssignmentUpdate, Intent};
+pub use assignment::{Assignment, AssignmentUpdate, Intent, MigrationVms};
 pub use cluster::placement::{
     AttemptOutcome, Candidate, FreeCapacity, MAX_PLACEMENT_COUNT, RestoreAttempt, VmDemand,
 };
@@ -75,6 +75,6 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UploadPlan, UploadPriority, VmEvidence,
-    VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UnsavedAges, UploadPlan,
+    UploadPriority, VmEvidence, VmMachine,
 };

@@ -32,15 +32,18 @@ impl ClusterState {
     /// Returns the host that probably has the snapshot that the starting VM `vm` of `session` restores. For
     /// a fork that has never run, that is the host of its parent.
     pub fn find_peer(&self, session: &Session, vm: VmId) -> Option<&Host> {
-        let starting = session.starting.as_ref()?;
+        let (placement, skips_peer) = match &session.starting {
+            Some(starting) => (&starting.placement, starting.skips_peer),
+            None => (&session.get_migration()?.destination, false),
+        };
         let writer = session.saved()?.snapshot.origin.get_session()?;
         let host = match session.get_last_host() {
             Some(id) => self.get_host(id),
             None => self.get_host(self.get_session(writer)?.get_last_host()?),
         }?;
-        let is_usable = starting.placement.vm == vm
-            && !starting.skips_peer
-            && starting.placement.host != *host.id()
+        let is_usable = placement.vm == vm
+            && !skips_peer
+            && placement.host != *host.id()
             && host.lease().state < LeaseState::Suspect
             && !host.faults().contains(HostHealth::Unresponsive);
         is_usable.then_some(host)

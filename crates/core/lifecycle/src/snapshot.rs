@@ -22,6 +22,16 @@ impl SnapshotId {
     /// The id, within a session, of the other session's snapshot from which it began. No VM has the
     /// id 0, so it precedes every capture.
     pub const INHERITED: Self = Self { vm: VmId(0), incarnation: Incarnation(0), sequence: 0 };
+
+    /// Returns the id of the capture of round `round_number` in a migration of `vm`. It is never stored.
+    pub fn for_migration_round(vm: VmId, round_number: u32) -> Self {
+        Self { vm, incarnation: Incarnation(0), sequence: u64::MAX - u64::from(round_number) }
+    }
+
+    /// Returns whether it is a result of [`Self::for_migration_round`].
+    pub fn is_migration_round(self) -> bool {
+        self.sequence >= u64::MAX - u64::from(u32::MAX)
+    }
 }
 
 impl fmt::Display for SnapshotId {

@@ -187,6 +187,8 @@ define_states! {
         VmUnsavable = "vm_unsavable",
         /// Other requests found no host, and the VM was among the least recently used.
         CapacityPressure = "capacity_pressure",
+        /// Its running VM moved to another host, or that was attempted.
+        Migration = "migration",
     }
 }
 

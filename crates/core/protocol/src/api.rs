@@ -225,6 +225,18 @@ pub struct ResumeSession {
     pub skip_peers: bool,
 }
 
+/// Body of `POST /v1/sessions/{id}/migrate`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrateSession {
+    /// The expected epoch.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// The destination. Default: the best other healthy host.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostId>,
+}
+
 /// Body of `POST /v1/sessions/{id}/idle-timeout`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

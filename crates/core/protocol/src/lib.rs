@@ -11,6 +11,7 @@ mod host_token;
 pub mod inspection;
 pub mod json;
 mod limit;
+pub mod migration;
 pub mod node;
 pub mod peer;
 pub mod proxy;

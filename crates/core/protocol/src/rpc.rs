@@ -147,7 +147,7 @@ async fn decode_reply<T: DeserializeOwned>(response: Response) -> Result<T, ApiE
 }
 
 /// Returns the body of a successful `response`, or the error that it carries.
-async fn check_status(response: Response) -> Result<Body, ApiError> {
+pub async fn check_status(response: Response) -> Result<Body, ApiError> {
     let status = response.status();
     if status.is_success() {
         return Ok(response.into_body());

@@ -23,6 +23,9 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
     let snapshot = SnapshotRef { origin, manifest: ManifestDigest::new(6, [7; 32]) };
     let assignment = Assignment {
         peer: None,
+        migration: None,
+        migration_grant: None,
+        is_departure_requested: false,
         is_verification_required: false,
         early_idle_time: None,
         session: session.clone(),

@@ -25,6 +25,7 @@ use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::log_position::TrustedId;
 use crate::coordinator::report_schedule::ChangedVms;
 use crate::health::HealthMonitor;
+use crate::metrics::migrations::MigrationMetrics;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
 use crate::vm::access_sampler::AccessSampler;
@@ -59,6 +60,7 @@ pub(crate) struct Host {
     /// Signals each completed write of that file.
     pub(crate) position_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
+    pub(crate) migration_metrics: MigrationMetrics,
     pub(crate) health_monitor: HealthMonitor,
     /// Earlier agents had saved every write before this.
     pub(crate) inherited_clean_time: OnceLock<Instant>,
@@ -107,6 +109,8 @@ pub(crate) struct VmSlot {
     pub(crate) network_generation: tokio::sync::Mutex<Generation>,
     /// The host from which its restore reads.
     pub(crate) peer: Mutex<Option<Arc<Peer>>>,
+    /// Set once the VM has been the source of a migration.
+    pub(crate) migration_requests: Mutex<Option<crate::vm::migration::source::RequestQueue>>,
     /// Alive while the VM may lack a page.
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// The pages that the host's disk has lost, and whose repair has failed.
@@ -161,6 +165,7 @@ impl Host {
             scrub_signal: Notify::new(),
             is_draining: AtomicBool::new(false),
             eviction_pauses: create_pause_histogram(),
+            migration_metrics: MigrationMetrics::default(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))
                 .shared(),
@@ -176,6 +181,7 @@ impl Host {
 
     /// Starts a task for each listed or assigned VM. No task acts before the assignments apply.
     pub(crate) fn load_vms(self: &Arc<Self>, listed_vms: Vec<VmKey>, update: AssignmentUpdate) {
+        self.link.set_migrates_vms(self.config.migrates_vms);
         let mut state = self.state.lock();
         for key in listed_vms {
             state.vms.insert((key.session.clone(), key.vm), self.start_vm_task(key, true));
@@ -295,6 +301,7 @@ impl Host {
             found_size: OnceLock::new(),
             vm: Mutex::new(None),
             peer: Mutex::default(),
+            migration_requests: Mutex::default(),
             paging: Mutex::default(),
             unrepairable_pages: Mutex::default(),
             task_signal: Notify::new(),
@@ -316,10 +323,15 @@ impl Host {
 impl VmSlot {
     /// Completes once `condition` holds. It is checked after each decision of the VM's task.
     pub(crate) async fn wait_for_machine(&self, condition: impl Fn(&VmMachine) -> bool) {
+        self.wait_for_value(|| condition(&self.machine.lock()).then_some(())).await;
+    }
+
+    /// Returns the first result of `check`, which is called after each decision of the VM's task.
+    pub(crate) async fn wait_for_value<T>(&self, check: impl Fn() -> Option<T>) -> T {
         loop {
             let decision = self.request_signal.notified();
-            if condition(&self.machine.lock()) {
-                return;
+            if let Some(value) = check() {
+                return value;
             }
             decision.await;
         }

@@ -80,6 +80,8 @@ pub struct HostConfig {
     pub platform: Option<VmPlatform>,
     /// How long a forced eviction waits for open guest requests.
     pub eviction_grace_period: Duration,
+    /// Whether a drain migrates the VMs that are in use. Otherwise it evicts them too.
+    pub migrates_vms: bool,
     /// When running VMs are saved without a request.
     pub checkpoints: CheckpointPolicy,
     /// The endpoint and bucket of its object store.

@@ -4,13 +4,16 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either, OptionFuture};
 use http::HeaderValue;
 use http_body::{Frame, SizeHint};
-use sandplane_lifecycle::{AdmissionError, Intent, RequestTicket, SessionId};
+use sandplane_lifecycle::{
+    AdmissionError, Epoch, HostView, Intent, RequestTicket, SessionId, VmMachine,
+};
 use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
@@ -18,6 +21,7 @@ use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
 use sandplane_runtime::{Body, Request, Response};
+use sandplane_testpoint::record_coverage;
 use sandplane_vm::VmError;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -26,6 +30,8 @@ use crate::host::{Host, VmSlot};
 /// From this number of open requests to a VM, each new one ends a half-closed tunnel. It is below
 /// the 224 streams of a Linux guest, whose supervisor notices the end with a delay.
 const RECLAIM_THRESHOLD: usize = 192;
+/// A request waits this long for the end of a migration, and is then refused.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// An admitted request. It counts as activity until it is dropped.
 struct OpenRequest {
@@ -38,16 +44,21 @@ struct OpenRequest {
 }
 
 impl OpenRequest {
-    fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
+    async fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
         let epoch =
             verify_binding_token(&host.config.host_tokens, &host.identity.cluster, session, token)?;
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
         slot.request_limit.reclaim_permit(RECLAIM_THRESHOLD);
         let _permits = [slot.request_limit.admit_request()?, host.request_limit.admit_request()?];
-        let ticket = host
-            .with_machine(&slot, |machine, view| machine.admit_request(epoch, view))
-            .map_err(to_api_error)?;
+        let mut result =
+            host.with_machine(&slot, |machine, view| machine.admit_request(epoch, view));
+        if result == Err(AdmissionError::Migrating) {
+            let admission =
+                host.runtime.timeout(HOLD_TIMEOUT, wait_for_admission(&host, &slot, epoch));
+            result = admission.await.unwrap_or(result);
+        }
+        let ticket = result.map_err(to_api_error)?;
         let assignment = slot
             .machine
             .lock()
@@ -56,6 +67,12 @@ impl OpenRequest {
         let rollback_count =
             assignment.and_then(|(intent, count)| (intent != Intent::Retire).then_some(count));
         Ok(Self { host, slot, ticket, rollback_count, _permits })
+    }
+
+    fn mark_stream(&mut self) {
+        if self.slot.machine.lock().mark_stream(&mut self.ticket) {
+            self.slot.task_signal.notify_one();
+        }
     }
 
     fn check_may_respond(&self) -> Result<(), ApiError> {
@@ -89,6 +106,33 @@ impl OpenRequest {
     }
 }
 
+/// Holds a request until its VM's migration has made `epoch` stale, or was aborted and the VM runs again.
+async fn wait_for_admission(
+    host: &Host,
+    slot: &VmSlot,
+    epoch: Epoch,
+) -> Result<RequestTicket, AdmissionError> {
+    record_coverage("request_held_for_migration");
+    let admit = |machine: &mut VmMachine, view: &HostView| {
+        let is_serving =
+            machine.assignment().is_some_and(|it| matches!(it.intent, Intent::Serve { .. }));
+        match machine.admit_request(epoch, view) {
+            Err(AdmissionError::Migrating | AdmissionError::NotServing) if is_serving => None,
+            result => Some(result),
+        }
+    };
+    slot.wait_for_value(|| host.with_machine(slot, admit)).await
+}
+
+/// Returns whether `response` is a stream of events, which need not end by itself.
+fn is_event_stream(response: &Response) -> bool {
+    let content_type =
+        response.headers().get(http::header::CONTENT_TYPE).map(HeaderValue::as_bytes);
+    content_type.is_some_and(|it| {
+        it.starts_with(b"application/connect+") || it.starts_with(b"text/event-stream")
+    })
+}
+
 fn create_abort_error() -> ApiError {
     ErrorCode::Unavailable
         .with_message("the VM stopped serving during the request; its outcome is unknown")
@@ -116,7 +160,9 @@ impl Drop for OpenRequest {
 fn to_api_error(error: AdmissionError) -> ApiError {
     match error {
         AdmissionError::StaleEpoch { .. } => ErrorCode::StaleEpoch.with_message(error),
-        AdmissionError::NotServing => ErrorCode::NotServing.with_message(error),
+        AdmissionError::NotServing | AdmissionError::Migrating => {
+            ErrorCode::NotServing.with_message(error)
+        }
     }
 }
 
@@ -128,7 +174,8 @@ pub(crate) async fn proxy_request(
 ) -> Result<Response, ApiError> {
     host.link.sample_hardware_clock().await;
     OptionFuture::from(start_grant_wait(&host)).await;
-    let open_request = OpenRequest::admit(host, session, get_bearer_token(request.headers())?)?;
+    let token = get_bearer_token(request.headers())?;
+    let mut open_request = OpenRequest::admit(host, session, token).await?;
     let vm = open_request.slot.vm.lock().clone().expect("a running VM has a handle");
     let upgrade = UpgradeRequest::from_request(&request);
     let mut request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
@@ -155,6 +202,7 @@ pub(crate) async fn proxy_request(
         None => response.headers_mut().remove(ROLLBACK_COUNT_HEADER),
     };
     if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
+        open_request.mark_stream();
         open_request.host.runtime.clone().spawn_detached(open_request.relay(tunnel));
         return Ok(rewrite_response(response));
     }
@@ -163,7 +211,9 @@ pub(crate) async fn proxy_request(
     {
         response.headers_mut().insert(RESTORE_SOURCE_HEADER, HeaderValue::from_static(PEER_SOURCE));
     }
-    let guard_body = |body| Body::new(GuardedBody { body, open_request, grant_wait: None });
+    let is_unmarked_stream = is_event_stream(&response);
+    let guard_body =
+        |body| Body::new(GuardedBody { body, open_request, is_unmarked_stream, grant_wait: None });
     Ok(rewrite_response(response).map(guard_body))
 }
 
@@ -171,6 +221,8 @@ pub(crate) async fn proxy_request(
 struct GuardedBody {
     body: Body,
     open_request: OpenRequest,
+    /// A stream is marked after its first event, with which its client can reattach.
+    is_unmarked_stream: bool,
     /// Holds back the next frame.
     grant_wait: Option<BoxFuture<'static, ()>>,
 }
@@ -190,6 +242,9 @@ impl http_body::Body for GuardedBody {
             self.grant_wait = None;
         }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if std::mem::take(&mut self.is_unmarked_stream) {
+            self.open_request.mark_stream();
+        }
         Poll::Ready(frame.map(|frame| {
             self.open_request.check_may_respond().map_err(axum::Error::new).and(frame)
         }))

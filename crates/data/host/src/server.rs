@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostFaults, Intent, VmKey};
+use sandplane_protocol::migration::MIGRATION_PATH;
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, ConfirmNetworkPolicy, FindStoreChallenge, FindStoreMarker,
     GUEST_PATH_PREFIX, GetHostEvidence, GetTrustedStoreId, HostIdentity, IdleVm, ListIdleVms,
@@ -54,6 +55,7 @@ pub(crate) fn create_router(
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
         .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
         .route(PEER_READ_PATH, post(serve_peer_read))
+        .route(MIGRATION_PATH, post(answer_migration_request))
         .route("/readyz", get(check_ready))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/"), any(proxy_guest_request))
         .route(&format!("{GUEST_PATH_PREFIX}/{{id}}/{{*path}}"), any(proxy_guest_request))
@@ -196,14 +198,29 @@ async fn list_uploads(
 }
 
 /// The token is in the body, so its length has a low limit.
+async fn read_peer_request<T: serde::de::DeserializeOwned>(body: Body) -> Result<T, ApiError> {
+    const MAX_REQUEST_BYTES: usize = 32 << 10;
+    let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await;
+    decode_message(&body.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?)
+}
+
+async fn answer_migration_request(
+    State(registered): State<Registered>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let request = read_peer_request(body).await?;
+    crate::vm::migration::source::answer_request(
+        get_host(&registered, ErrorCode::Unavailable)?,
+        request,
+    )
+    .await
+}
+
 async fn serve_peer_read(
     State(registered): State<Registered>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    const MAX_REQUEST_BYTES: usize = 4096;
-    let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await;
-    let read: PeerRead =
-        decode_message(&body.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?)?;
+    let read: PeerRead = read_peer_request(body).await?;
     let data = get_host(&registered, ErrorCode::Unavailable)?.serve_peer_read(read).await?;
     Ok(Response::new(data.into()))
 }

@@ -79,12 +79,14 @@ impl SnapshotEngine {
         missing_pages: &PageSets,
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
-        let ReadBackPlan { snapshot, is_final, interrupted_upload } = plan;
+        let ReadBackPlan { snapshot, is_final, interrupted_upload, includes_own_packs } = plan;
         let mut cached_operation = Operation::for_upload(&self.shared).with_cache();
         cached_operation.is_speculative = !is_final;
         let manifest = cached_operation.read_manifest(snapshot, None).await?;
         let mut sources = cached_operation.list_page_sources(snapshot, &manifest).await?;
-        sources.retain(|it| !(it.pages.is_empty() || *is_final && it.writer == snapshot.origin));
+        let omits_own_packs = *is_final && !includes_own_packs;
+        sources
+            .retain(|it| !(it.pages.is_empty() || omits_own_packs && it.writer == snapshot.origin));
         // Only stored pages can be missing, so they fit. Otherwise every page is read.
         let missing_pages = join_devices(missing_pages, manifest.geometry).unwrap_or_default();
 

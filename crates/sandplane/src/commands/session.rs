@@ -128,6 +128,14 @@ enum SessionCommand {
         #[arg(long)]
         wait: bool,
     },
+    /// Move a running session to another host, without saving it
+    Migrate {
+        #[command(flatten)]
+        target: Target,
+        /// The destination [default: the best other healthy host]
+        #[arg(long)]
+        host: Option<HostId>,
+    },
     /// Save a session and keep it running
     Checkpoint(Target),
     /// Set the time within which each write is saved while the sandbox is in use
@@ -335,6 +343,18 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 require_saved(&session, rollback_count)?;
             }
             session
+        }
+        SessionCommand::Migrate { target, host } => {
+            let epoch = match target.epoch {
+                Some(epoch) => epoch,
+                None => client.get_session(&target.id).await?.epoch,
+            };
+            client
+                .migrate_session(
+                    &target.id,
+                    &sandplane_protocol::api::MigrateSession { epoch, host },
+                )
+                .await?
         }
         SessionCommand::Checkpoint(target) => {
             let session = client.get_session(&target.id).await?;

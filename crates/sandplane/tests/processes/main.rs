@@ -28,6 +28,7 @@ mod host_faults;
 mod idempotency;
 mod inspection;
 mod leases;
+mod migration;
 mod overload;
 mod paging;
 mod peers;

@@ -16,6 +16,7 @@ mod checks;
 mod directories;
 mod injector;
 mod losses;
+mod migrations;
 mod network;
 mod proxy;
 mod report;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{BASE_SETTLING_TIME, SessionId};
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::checks::{check_nodes, clean_up_round, wait_until_settled};
 use crate::injector::Injector;
 use crate::losses::LossMonitor;
+use crate::migrations::migrate_sessions;
 use crate::network::{CLIENTS, Network};
 use crate::schedule::{Round, Schedule};
 use crate::settings::{
@@ -161,7 +163,8 @@ impl FaultRunner {
                 .spawn(async move { load.run_client(index, &runtime, &client, duration).await })
         });
         let clients = join_all(clients);
-        injector.inject_faults(faults, Instant::now() + duration).await?;
+        let migrations = migrate_sessions(runtime, &injector.client, duration).map(Ok);
+        tokio::try_join!(injector.inject_faults(faults, Instant::now() + duration), migrations)?;
         clients.await;
         tracing::debug!("all faults have ended");
         check_nodes(injector)?;

@@ -68,6 +68,7 @@ pub(crate) fn create_cluster_options(config: &RunnerConfig) -> ClusterOptions {
         timeouts: TIMEOUTS,
         store_profile: create_store_profile(),
         coordinator_settings: toml! { sweep_interval = sweep_interval },
+        host_settings: toml! { migrate_on_drain = true },
         ..ClusterOptions::new(&config.program, &config.data_dir)
     }
 }

@@ -45,6 +45,8 @@ pub struct ClusterConfig {
     pub capacity: Capacity,
     /// How long a forced eviction waits for open guest requests.
     pub eviction_grace_period: Duration,
+    /// Whether drains migrate busy VMs. Disabled by default.
+    pub migrates_vms: bool,
     /// When hosts save running VMs without a request. Disabled by default.
     pub checkpoints: CheckpointPolicy,
     /// Settings of each host's snapshot engine. By default, evictions read back instead of pinning.
@@ -103,6 +105,7 @@ impl Default for ClusterConfig {
                 disk_bytes: u64::from(max_vms) * VmSize::DEFAULT.disk_bytes,
             },
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
+            migrates_vms: false,
             checkpoints: CheckpointPolicy::DISABLED,
             restore_mode: RestoreMode::Lazy,
             cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,

@@ -53,6 +53,10 @@ pub enum Trigger {
     Manifest,
     /// A snapshot was recorded, which its host does not know yet.
     Record,
+    /// A migration has captured its running source. It fires on both hosts.
+    MigrationRound,
+    /// A migration has captured its frozen source. It fires on both hosts.
+    Handover,
 }
 
 /// What happens to a node's disk while the node is down.

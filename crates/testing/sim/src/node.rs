@@ -311,6 +311,7 @@ impl Cluster {
             capacity: settings.capacity,
             platform: None,
             eviction_grace_period: settings.eviction_grace_period,
+            migrates_vms: settings.migrates_vms,
             checkpoints: settings.checkpoints,
             store_address: self.format_store_address(Node::Host(number), Node::Replica(1)),
             snapshot: settings.engine.clone(),

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sandplane_protocol::migration::MIGRATION_PATH;
 use sandplane_protocol::peer::{PEER_READ_PATH, PeerRead};
 use sandplane_protocol::rpc::decode_message;
 use sandplane_runtime::{Body, Request, Response, Runtime, Transport, TransportError};
 use sandplane_runtime_sim::{Machine, Process, SimStore};
 
-/// Returns the bytes that a range of the object with this key stands for.
+/// Returns the bytes that a range of the object with this key stands for. A migration's replies have the
+/// key [`MIGRATION_PATH`].
 type PeerCostModel = Box<dyn Fn(&str, Range<usize>) -> u64 + Send>;
 
 /// The links between the hosts of one cluster.
@@ -37,18 +39,26 @@ impl Transport for HostTransport {
     async fn send(&self, request: Request) -> Result<Response, TransportError> {
         let number =
             request.uri().host().and_then(|name| name.strip_prefix("host-")?.parse::<usize>().ok());
-        let Some(number) = number.filter(|_| request.uri().path() == PEER_READ_PATH) else {
+        let is_migration = request.uri().path() == MIGRATION_PATH;
+        let Some(number) =
+            number.filter(|_| is_migration || request.uri().path() == PEER_READ_PATH)
+        else {
             return self.process.send(request).await;
         };
         let (head, body) = request.into_parts();
         let body = collect_body(body).await?;
-        let PeerRead { key, range, .. } = decode_message(&body).expect("the agent has encoded it");
+        let read: Option<PeerRead> =
+            (!is_migration).then(|| decode_message(&body).expect("the agent has encoded it"));
         let (head, body) =
             self.process.send(Request::from_parts(head, body.into())).await?.into_parts();
         let data = collect_body(body).await?;
         if head.status.is_success() && !data.is_empty() {
-            let byte_count =
-                (self.links.cost_model.lock())(&key, range.start as usize..range.end as usize);
+            let byte_count = match read {
+                Some(PeerRead { key, range, .. }) => {
+                    (self.links.cost_model.lock())(&key, range.start as usize..range.end as usize)
+                }
+                None => (self.links.cost_model.lock())(MIGRATION_PATH, 0..data.len()),
+            };
             self.links
                 .store
                 .transfer_between(&self.links.hosts[number - 1], self.process.machine(), byte_count)

@@ -35,6 +35,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &
 const ADOPTION_TEST: &str = "core/lifecycle/tests/machines/recovery/adoption.rs";
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
+const MIGRATION_TEST: &str = "testing/sim/tests/orderings/migrations.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
 const MOVES_TEST: &str = "testing/sim/tests/recovery/bucket_moves.rs";
@@ -58,6 +59,13 @@ const fn expect_test(name: &'static str, path: &'static str) -> PlantedBug {
 /// Any change of the simulated code changes what each seed does. So a bound is at least 20 times
 /// the seed of a measured first catch, or 5,000 for a bug that is too rare for each run of the tests.
 const CATALOG: &[PlantedBug] = &[
+    expect_swarm("r33_received_pages_are_clean", P1, "saved_contents_differ", 400),
+    expect_test("r33_base_is_replaced", MIGRATION_TEST),
+    expect_test("r33_freeze_precedes_archive", MIGRATION_TEST),
+    expect_swarm("r34_source_thaws_without_abort", P3, "superseded_vm_can_run", 400),
+    expect_test("r34_freeze_has_no_deadline", MIGRATION_TEST),
+    expect_test("r34_source_skips_read_back", MIGRATION_TEST),
+    expect_test("r34_recovery_thaws_source", "testing/sim/tests/recovery/replay.rs"),
     expect_swarm("r1_evict_ignores_epoch", P3, "stale_epoch_accepted", 100),
     expect_swarm("r1_host_accepts_old_token", P3, "stale_token_accepted", 100),
     expect_swarm("r1_replacement_keeps_epoch", P3, "epoch_not_raised", 200),

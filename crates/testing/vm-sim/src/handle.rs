@@ -210,6 +210,21 @@ impl Vm for VmHandle {
         .await
     }
 
+    async fn write_unsaved_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        let (pages, byte_count) = (pages.clone(), data.len());
+        self.submit(move |it| {
+            it.vm.guest.lock_control(it.instance)?.write_unsaved_pages(device, &pages, &data)
+        })
+        .await?;
+        self.vm.charge_install(device, byte_count).await;
+        Ok(())
+    }
+
     async fn finish_restore(
         &self,
         device_state: Bytes,

@@ -72,6 +72,18 @@ impl<S: Storage> Control<'_, S> {
         self.0.pages.lock().restore(device, pages, data).map_err(describe_failure("write pages"))
     }
 
+    /// Like [`Self::write_pages`], but the pages are dirty once the restore has finished.
+    pub fn write_unsaved_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: &[u8],
+    ) -> Result<(), VmError> {
+        self.write_pages(device, pages, data)?;
+        self.0.pages.lock().unsaved[device as usize] |= pages;
+        Ok(())
+    }
+
     /// Replaces the missing pages. Fails once the VM has run.
     pub fn mark_missing(&self, missing: MissingPages) -> Result<(), VmError> {
         self.continue_restore()?;

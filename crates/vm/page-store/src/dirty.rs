@@ -67,7 +67,12 @@ impl DirtyTracker {
     ) -> Option<PageSets> {
         let recently_written = std::mem::take(&mut self.recently_written);
         self.baselines.retain(|baseline| {
-            baseline.is_restored_base || baseline.id == parent || baseline.id == Some(id)
+            // A migration can be aborted, so its rounds keep the baselines of the snapshots.
+            let is_kept = match id.is_migration_round() {
+                true => !baseline.id.is_some_and(SnapshotId::is_migration_round),
+                false => baseline.id == Some(id),
+            };
+            baseline.is_restored_base || baseline.id == parent || is_kept
         });
         for baseline in &mut self.baselines {
             if is_bug_planted("r8_capture_cleans_pages") {

@@ -48,6 +48,8 @@ pub(crate) struct Pages<S> {
     pub(crate) geometry: Geometry,
     /// Pages that may be non-zero in the storage.
     pub(crate) resident: PageSets,
+    /// The restored pages that differ from the restored base.
+    pub(crate) unsaved: PageSets,
     pub(crate) latest_capture: CaptureNumber,
     pub(crate) open_capture: Option<Box<OpenCapture>>,
     /// For each device, an undo that could not be written, as on a full copy-on-write file system.
@@ -66,6 +68,7 @@ impl<S: Storage> Pages<S> {
             missing: MissingPages::default(),
             geometry,
             resident: PageSets::default(),
+            unsaved: PageSets::default(),
             latest_capture: CaptureNumber::default(),
             open_capture: None,
             pending_undos: Default::default(),
@@ -78,7 +81,7 @@ impl<S: Storage> Pages<S> {
         self.end_capture();
         self.storage.record_change();
         Device::ALL.into_iter().try_for_each(|device| self.storage.clear(Area::Live(device)))?;
-        self.resident = PageSets::default();
+        (self.resident, self.unsaved) = Default::default();
         self.missing = MissingPages::default();
         self.mapped = MappedMemory::default();
         Ok(())
@@ -89,6 +92,11 @@ impl<S: Storage> Pages<S> {
         self.dirty = DirtyTracker::new(base);
         let written = &self.mapped.written - &self.missing.pages[MEMORY];
         self.dirty.mark_pages_written(Device::Memory, &written);
+        if !is_bug_planted("r33_received_pages_are_clean") {
+            for device in Device::ALL {
+                self.dirty.mark_pages_written(device, &self.unsaved[device as usize]);
+            }
+        }
     }
 
     /// Writes the pages of a restore, which dirty tracking ignores.

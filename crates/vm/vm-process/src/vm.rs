@@ -67,6 +67,15 @@ impl Vm for Connection {
         }
     }
 
+    async fn write_unsaved_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError> {
+        self.submit(Command::WriteUnsavedPages(device, pages.clone()), data).await.map(drop)
+    }
+
     async fn finish_restore(
         &self,
         device_state: Bytes,

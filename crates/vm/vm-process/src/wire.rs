@@ -103,6 +103,8 @@ pub(crate) enum Command {
         pages: RoaringBitmap,
     },
     PreserveMemory(CaptureNumber, RoaringBitmap),
+    /// The payload holds the pages.
+    WriteUnsavedPages(Device, RoaringBitmap),
 }
 
 #[derive(Serialize, Deserialize)]

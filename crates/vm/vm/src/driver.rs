@@ -136,6 +136,15 @@ pub trait Vm: PageWriter {
     async fn count_dirty_pages(&self, _parent: Option<SnapshotId>) -> Result<Option<u64>, VmError> {
         Ok(None)
     }
+    /// Like [`PageWriter::write_pages`], for the pages that a migration's source has written since the
+    /// restored base. They are dirty after [`Self::finish_restore`], and no install replaces them.
+    async fn write_unsaved_pages(
+        &self,
+        device: Device,
+        pages: &RoaringBitmap,
+        data: Bytes,
+    ) -> Result<(), VmError>;
+
     /// Ends the restore of a new VM, which stays frozen. `device_state` is empty for a VM that
     /// boots. `base` is the session's own snapshot that was restored, if any; dirty tracking starts
     /// relative to the restored contents.
@@ -160,6 +169,7 @@ pub trait Vm: PageWriter {
     /// `parent` is the session's saved snapshot, or `None` before the first save. The capture is
     /// incremental if `parent` is the previous capture, that capture's own parent, or the restored
     /// base. Otherwise, or if `force_full` is set, it holds every page that may be non-zero.
+    /// The capture of a migration's round does not count as the previous one, except for the next round.
     /// Dropping the capture releases its resources; its pages stay dirty until it is named as a
     /// `parent`. A capture may take any length of time.
     ///

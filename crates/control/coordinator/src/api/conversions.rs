@@ -28,6 +28,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         Refusal::RollbackRequired(_) => ErrorCode::RollbackRequired,
         Refusal::NothingSaved
         | Refusal::InvalidState(_)
+        | Refusal::NotMigratable(_)
         | Refusal::EpochAlarm
         | Refusal::LogLost
         | Refusal::UploadAbandoned(_)

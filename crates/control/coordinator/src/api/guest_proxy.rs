@@ -4,13 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::HttpBody;
 use axum::extract::State;
-use futures::FutureExt;
 use futures::future::{self, Either};
+use futures::{FutureExt, stream};
 use http::{StatusCode, header};
 use http_body_util::BodyExt;
 use sandplane_lifecycle::{Session, SessionId, SessionState};
-use sandplane_protocol::api::Binding;
+use sandplane_protocol::api::{self, Binding};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
 use sandplane_protocol::response_fence::ResponseFence;
@@ -20,16 +21,18 @@ use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::record_coverage;
 
 use super::admission::{attach_permit, release_slots};
-use super::resume::{ResumeRequest, resume};
-use super::wait::HOST_TIMEOUT;
+use super::resume::{ResumeRequest, resume, wait_for_applied_binding};
+use super::wait::{HOST_TIMEOUT, wait_for_session};
 use crate::node::Node;
 
 /// `/v1/sessions/{id}/guest`
 const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
 /// No host's refusal has a longer body.
 const MAX_REFUSAL_BYTES: u64 = 4096;
+/// A request with a body up to this size is sent again if a migration has held it.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 
-/// Resumes the session and forwards the request once. The resume counts as activity, so no idle
+/// Resumes the session and delivers the request at most once. The resume counts as activity, so no idle
 /// eviction comes between the two.
 pub(super) async fn proxy_guest_request(
     State(node): State<Arc<Node>>,
@@ -42,11 +45,35 @@ pub(super) async fn proxy_guest_request(
         let session = state.get_session(&path.id)?;
         (session.state() == SessionState::Active).then(|| session.epoch())
     });
-    let (session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
+    let (mut session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
     release_slots();
-    let binding = session.binding.expect("an active session has a binding");
-    let fence = create_fence(node.clone(), path.id.clone(), session.rollback_count);
-    let result = forward_request(&node, &path.id, binding, fence, request).await;
+    let forward = async |session: &api::Session, request| {
+        let binding = session.binding.clone().expect("an active session has a binding");
+        let fence = create_fence(node.clone(), path.id.clone(), session.rollback_count);
+        forward_request(&node, &path.id, binding, fence, request).await
+    };
+    let permit = node.admission.guest_requests.admit_request();
+    let (request, copy) =
+        if permit.is_ok() { copy_small_request(request).await } else { (request, None) };
+    drop(permit);
+    let mut result = forward(&session, request).await;
+    if let Some(copy) = copy
+        && let Ok(response) = result
+    {
+        result = match check_host_refusal(response).await {
+            Err(error) if error.code == ErrorCode::StaleEpoch => {
+                match wait_for_migration(&node, &session).await {
+                    Some(migrated) => {
+                        record_coverage("guest_request_followed_migration");
+                        session = migrated;
+                        forward(&session, copy).await
+                    }
+                    None => Err(error),
+                }
+            }
+            result => result,
+        };
+    }
     if active_epoch == Some(session.epoch) {
         return result;
     }
@@ -60,6 +87,38 @@ pub(super) async fn proxy_guest_request(
             "the session was resumed, but its guest did not receive the request: {error}"
         ))
     })
+}
+
+/// Returns `request`, and a copy of it if its body is short and arrives without an error.
+async fn copy_small_request(request: Request) -> (Request, Option<Request>) {
+    if request.body().size_hint().upper().is_none_or(|length| length > MAX_COPIED_BYTES as u64) {
+        return (request, None);
+    }
+    let (head, body) = request.into_parts();
+    match axum::body::to_bytes(body, MAX_COPIED_BYTES).await {
+        Ok(data) => (
+            Request::from_parts(head.clone(), data.clone().into()),
+            Some(Request::from_parts(head, data.into())),
+        ),
+        Err(error) => (
+            Request::from_parts(head, Body::from_stream(stream::iter([Err::<Vec<u8>, _>(error)]))),
+            None,
+        ),
+    }
+}
+
+/// Returns the session once its new host serves it, if a migration has replaced the binding of `previous`.
+async fn wait_for_migration(node: &Node, previous: &api::Session) -> Option<api::Session> {
+    let (id, epoch) = (&previous.id, previous.epoch);
+    let has_migrated = |_: &_, session: &Session| {
+        (session.epoch() > epoch).then(|| Ok(session.has_migrated_from(epoch)))
+    };
+    if !wait_for_session(node, id, (HOST_TIMEOUT, "the new epoch"), has_migrated).await.ok()? {
+        return None;
+    }
+    let (session, _) = wait_for_applied_binding(node, id).await.ok()?;
+    (session.binding.is_some() && session.rollback_count == previous.rollback_count)
+        .then_some(session)
 }
 
 /// Returns a fence that closes once this replica has applied a rollback beyond `rollback_count`.

@@ -12,6 +12,7 @@ mod forks;
 mod guest_proxy;
 mod hosts;
 mod inspection;
+mod migration;
 mod network;
 mod problems;
 mod resume;
@@ -51,7 +52,7 @@ use crate::node::Node;
         network::set_network_policy, sessions::set_expiry,
         rollbacks::set_rollback_policy, rollbacks::confirm_zone_lost,
         verification::verify_session,
-        verification::report_template_damage, forks::fork_session, snapshots::create_snapshot,
+        verification::report_template_damage, migration::migrate_session, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
         hosts::confirm_host_lost, hosts::remove_host, cluster::list_templates, cluster::add_template, cluster::update_tags,
@@ -99,6 +100,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     let operator_routes = Router::new()
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
+        .route("/v1/sessions/{id}/migrate", post(migration::migrate_session))
         .route("/v1/uploads", get(uploads::list_uploads))
         .route("/v1/store", get(store::get_store_status))
         .route("/v1/store/seal", post(store::seal_timeline))

@@ -310,6 +310,14 @@ pub(super) async fn wait_for_binding(
         let death = wait_for_confirmed_corruption(node, id, accepted).await;
         return Err(death.unwrap_or_else(|| ErrorCode::Unavailable.with_message(cause)));
     }
+    wait_for_applied_binding(node, id).await
+}
+
+/// Returns the session and its eviction count once its host serves its binding, or it is not active.
+pub(super) async fn wait_for_applied_binding(
+    node: &Node,
+    id: &SessionId,
+) -> Result<(api::Session, Attempt), ApiError> {
     // The host decides, because it can know a later archived index than this replica.
     let run_index = node.read(|state| Some(state.get_session(id)?.get_run_index()));
     let limit = if run_index > Some(node.archive.get_index()) {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use sandplane_lifecycle::{Assignment, AssignmentUpdate, ClusterState, Intent, PeerGrant};
+use sandplane_protocol::migration::issue_migration_token;
 use sandplane_protocol::peer::issue_read_token;
 
 use crate::handle::ClusterHandle;
 
 impl ClusterHandle {
-    /// Adds a grant to each restore of `update` whose snapshot another host may have.
+    /// Adds a grant to each restore of `update` whose snapshot another host may have, and to each
+    /// migration's destination.
     pub(crate) fn add_peer_grants(
         &self,
         state: &ClusterState,
@@ -20,8 +22,25 @@ impl ClusterHandle {
             {
                 Arc::make_mut(assignment).peer = Some(grant);
             }
+            if assignment.intent == Intent::Restore
+                && let Some(grant) = self.create_migration_grant(state, assignment)
+            {
+                Arc::make_mut(assignment).migration_grant = Some(grant);
+            }
         }
         update
+    }
+
+    fn create_migration_grant(
+        &self,
+        state: &ClusterState,
+        assignment: &Assignment,
+    ) -> Option<PeerGrant> {
+        let vms = assignment.migration?;
+        let source = state.get_host(state.get_session(&assignment.session)?.host()?)?;
+        let host_token = self.derive_host_token(source.id())?;
+        let token = issue_migration_token(&host_token, state.id()?, &assignment.session, vms);
+        Some(PeerGrant { url: source.url().to_owned(), token })
     }
 
     fn create_peer_grant(

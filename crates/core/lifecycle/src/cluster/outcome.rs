@@ -123,6 +123,10 @@ pub enum Refusal {
     #[error("a host reported a newer epoch of this session than the coordinator has")]
     #[tag(501)]
     EpochAlarm,
+    /// The session's VM cannot move to another host while it runs.
+    #[error("the session cannot migrate: {0}")]
+    #[tag(350)]
+    NotMigratable(String),
     /// The session is dead.
     #[error("the session is dead: {0}")]
     #[tag(11)]

@@ -66,6 +66,7 @@ impl<'a> Transaction<'a> {
         self.state.erase_obsolete_metadata(&mut session);
         session.release_unused_source();
         self.state.apply_record_hint(&mut session);
+        self.reconcile_migration(&mut session);
         let previous = self.state.get_record(&session.id);
         if previous.as_deref() == Some(&session) {
             return;

@@ -33,7 +33,10 @@ pub enum Action {
     /// Capture the VM and upload the capture, both in the background. The agent must report the
     /// result.
     Upload(UploadPlan),
-    /// Stop the restore or upload.
+    /// Answer the requests of this destination VM in the background, with the writes since this saved
+    /// snapshot. Only `StopWork` ends that.
+    ServeMigration(crate::VmId, Option<SnapshotId>),
+    /// Stop the restore, upload or migration.
     StopWork,
     /// Destroy the VM.
     Destroy(DestroyPermit),
@@ -63,7 +66,9 @@ impl VmMachine {
     }
 
     fn next_operation(&mut self, host: &HostView) -> Action {
-        if self.is_recorded_upload_running {
+        let is_migration_obsolete = self.served_destination.is_some()
+            && self.served_destination != self.get_migration_destination();
+        if self.is_recorded_upload_running || is_migration_obsolete {
             return Action::StopWork;
         }
         if self.intent() == Some(Intent::Retire) {
@@ -100,6 +105,7 @@ impl VmMachine {
         let times = [
             self.get_drain_ready_time(),
             self.unreadable_captures.retry_time,
+            self.get_migration_deadline(),
             self.get_early_pin_time(host),
         ];
         Action::Wait(
@@ -136,6 +142,16 @@ impl VmMachine {
             .valid_period(host.now)
             .filter(|_| self.get_leased_assignment(host).is_some() && !self.awaits_freeze)
             .filter(|_| !self.is_awaiting_archive(host));
+        let migration_deadline =
+            self.migration.as_ref().and_then(|migration| migration.grace_deadline);
+        if let Some(deadline) = migration_deadline
+            && self.open_request_count > self.open_stream_count
+            && host.now < deadline
+            && self.is_running(host)
+        {
+            return Action::Wait(Some(deadline));
+        }
+        let period = period.filter(|_| migration_deadline.is_none());
         let expected_run_state = match (period, self.eviction) {
             (Some(_), Some(Eviction::Accepted { grace_deadline }))
                 if self.open_request_count > 0

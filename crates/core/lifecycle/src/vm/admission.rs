@@ -11,6 +11,7 @@ use crate::{Epoch, Instant};
 #[derive(Debug, PartialEq, Eq)]
 pub struct RequestTicket {
     abort_count: u64,
+    is_stream: bool,
 }
 
 /// A guest request was refused before it reached the VM.
@@ -29,6 +30,9 @@ pub enum AdmissionError {
     /// The VM is frozen, gone or not yet running under that epoch.
     #[error("the VM is not serving this binding; call resume")]
     NotServing,
+    /// The VM is frozen for its migration, whose end decides about the request.
+    #[error("the VM is moving to another host; call resume")]
+    Migrating,
 }
 
 impl VmMachine {
@@ -43,13 +47,26 @@ impl VmMachine {
         if epoch < current && !is_bug_planted("r1_host_accepts_old_token") {
             return Err(AdmissionError::StaleEpoch { presented: epoch, current });
         }
+        if self.is_closed_for_migration() {
+            return Err(AdmissionError::Migrating);
+        }
         if epoch > current || self.is_eviction_accepted() || !self.is_running(host) {
             return Err(AdmissionError::NotServing);
         }
         self.open_request_count += 1;
         self.checkpoints.record_activity(host.now);
         self.last_activity = host.now;
-        Ok(RequestTicket { abort_count: self.abort_count })
+        Ok(RequestTicket { abort_count: self.abort_count, is_stream: false })
+    }
+
+    /// Records that the response to `ticket` need not end by itself, so that a migration cuts it at once.
+    /// Returns whether one was waiting for it.
+    pub fn mark_stream(&mut self, ticket: &mut RequestTicket) -> bool {
+        if ticket.abort_count == self.abort_count && !std::mem::replace(&mut ticket.is_stream, true)
+        {
+            self.open_stream_count += 1;
+        }
+        self.is_closed_for_migration()
     }
 
     /// Returns whether response data may be sent now. It may not once the lease has expired or a
@@ -59,14 +76,15 @@ impl VmMachine {
             || is_bug_planted("r11_no_check_before_response")
     }
 
-    /// Ends an admitted request. Returns whether an eviction was waiting for it.
+    /// Ends an admitted request. Returns whether an eviction or a migration was waiting for it.
     pub fn finish_request(&mut self, ticket: &RequestTicket, now: Instant) -> bool {
         if ticket.abort_count != self.abort_count {
             return false;
         }
         self.open_request_count -= 1;
+        self.open_stream_count -= u32::from(ticket.is_stream);
         self.last_activity = now;
-        self.is_eviction_accepted()
+        self.is_eviction_accepted() || self.is_closed_for_migration()
     }
 
     /// Returns the time since the last activity, or `None` while a request is open.
@@ -82,7 +100,7 @@ impl VmMachine {
     pub(super) fn abort_requests(&mut self) {
         if self.open_request_count > 0 {
             record_coverage("open_request_aborted");
-            self.open_request_count = 0;
+            (self.open_request_count, self.open_stream_count) = (0, 0);
             self.abort_count += 1;
         }
     }

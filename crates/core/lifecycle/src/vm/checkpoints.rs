@@ -94,6 +94,17 @@ pub struct DirtySizes {
     pub total_bytes: Option<u64>,
 }
 
+/// How long the writes of a migrating VM have been unsaved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, sandplane_encoding::Numbered)]
+pub struct UnsavedAges {
+    /// The saved snapshot holds every older write.
+    #[tag(1)]
+    pub clean_age: Duration,
+    /// The age for which `max_unsaved_age` applies, if the VM has been in use.
+    #[tag(2)]
+    pub use_age: Option<Duration>,
+}
+
 /// What the policy remembers about one VM.
 #[derive(Debug, Default)]
 pub(super) struct Checkpoints {
@@ -104,7 +115,7 @@ pub(super) struct Checkpoints {
     /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
     /// Whether a request was open after `clean_at`.
-    has_unsaved_requests: bool,
+    pub(super) has_unsaved_requests: bool,
     /// The start of the latest upload or measurement.
     examined_at: Instant,
     /// The earliest time at which a request was open after `examined_at`.
@@ -129,11 +140,38 @@ pub(super) struct Checkpoints {
     pending_bytes: Option<u64>,
     precopy_count: u32,
     last_precopy_bytes: Option<u64>,
+    /// Whether the restore has included the unsaved writes of a migration's source.
+    has_inherited_writes: bool,
 }
 
 impl Checkpoints {
     pub(super) fn new(now: Instant) -> Self {
         Self { clean_at: now, measured_at: now, created_at: now, ..Self::default() }
+    }
+
+    /// Records the end of the restore.
+    pub(super) fn restart(&mut self, now: Instant) {
+        if !self.has_inherited_writes {
+            *self = Self::new(now);
+        }
+    }
+
+    pub(super) fn compute_unsaved_ages(&self, now: Instant) -> UnsavedAges {
+        UnsavedAges {
+            clean_age: now - self.clean_at,
+            use_age: self.unsaved_use_since.map(|time| now - time),
+        }
+    }
+
+    pub(super) fn inherit_writes(&mut self, ages: UnsavedAges, now: Instant) {
+        let clean_at = now.saturating_sub(ages.clean_age);
+        *self = Self {
+            unsaved_since: Some(clean_at),
+            has_unsaved_requests: true,
+            unsaved_use_since: ages.use_age.map(|age| now.saturating_sub(age)),
+            has_inherited_writes: true,
+            ..Self::new(clean_at)
+        };
     }
 
     pub(super) fn record_activity(&mut self, now: Instant) {

@@ -116,6 +116,10 @@ impl VmMachine {
     }
 
     fn get_binding_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
+        let migration_event = self.get_migration_event(assignment, host);
+        if self.migration.is_some() {
+            return migration_event;
+        }
         let is_running = self.is_running(host);
         let upload = (self.upload.as_ref())
             .filter(|_| !self.is_upload_obsolete() && self.get_unconfirmed_snapshot().is_none());
@@ -127,6 +131,7 @@ impl VmMachine {
                 Some(VmEvent::EvictionRefused(attempt))
             }
             Intent::Serve { .. } if self.process == Process::Exited => Some(VmEvent::Exiting),
+            Intent::Serve { .. } if migration_event.is_some() => migration_event,
             Intent::Serve { .. } if is_running && self.is_idle(host) => {
                 Some(VmEvent::Idle { resume_index: assignment.resume_index })
             }

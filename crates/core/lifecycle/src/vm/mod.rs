@@ -19,6 +19,7 @@ mod background;
 mod checkpoints;
 mod drain;
 mod events;
+mod migration;
 mod permit;
 mod read_back;
 mod stored;
@@ -34,8 +35,9 @@ pub use self::admission::{AdmissionError, RequestTicket};
 pub use self::archive::VmEvidence;
 use self::background::BackgroundWork;
 use self::checkpoints::Checkpoints;
-pub use self::checkpoints::{CheckpointPolicy, DirtySizes};
+pub use self::checkpoints::{CheckpointPolicy, DirtySizes, UnsavedAges};
 use self::drain::DeferredDrain;
+use self::migration::OutgoingMigration;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::{ReadBackPlan, ReadBackWork};
@@ -85,6 +87,8 @@ pub enum Observation {
     NotFound,
     /// `Restore` succeeded.
     Restored,
+    /// `Restore` has received the unsaved writes of a migration's source, and continues.
+    UnsavedWritesReceived(UnsavedAges),
     /// `Restore` failed.
     RestoreFailed(RestoreFailure),
     /// `Run` succeeded.
@@ -209,11 +213,16 @@ pub struct VmMachine {
     damage: Damage,
     ended_read_backs: EndedReadBacks,
     deferred_drain: Option<DeferredDrain>,
+    migration: Option<OutgoingMigration>,
+    /// The destination of the [`Action::ServeMigration`] in flight.
+    served_destination: Option<crate::VmId>,
     /// Whether the VM lacks pages and cannot tell which of the others differ from the saved snapshot.
     is_parent_untracked: bool,
     reboot_count: u64,
     exit_reason: Option<ExitReason>,
     open_request_count: u32,
+    /// The number of those that are streams, for which a migration does not wait.
+    open_stream_count: u32,
     /// Rises whenever the open requests are aborted, which voids their tickets.
     abort_count: u64,
     last_activity: Instant,
@@ -248,10 +257,13 @@ impl VmMachine {
             damage: Damage::None,
             ended_read_backs: EndedReadBacks::default(),
             deferred_drain: None,
+            migration: None,
+            served_destination: None,
             is_parent_untracked: false,
             reboot_count: 0,
             exit_reason: None,
             open_request_count: 0,
+            open_stream_count: 0,
             abort_count: 0,
             last_activity: now,
             background: BackgroundWork::default(),
@@ -326,6 +338,7 @@ impl VmMachine {
             self.last_activity = now;
         }
         self.follow_deferred_drain(&assignment, now);
+        self.follow_migration(&assignment, now);
         self.apply_saved_snapshot(&assignment, now);
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
@@ -377,8 +390,9 @@ impl VmMachine {
             Observation::NotFound => self.process = Process::Absent,
             Observation::Restored => {
                 self.process = Process::Alive(RunState::Frozen);
-                self.checkpoints = Checkpoints::new(now);
+                self.checkpoints.restart(now);
             }
+            Observation::UnsavedWritesReceived(ages) => self.checkpoints.inherit_writes(ages, now),
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
             Observation::Running(period) => self.set_run_state(RunState::Running(period)),
             Observation::Frozen => {
@@ -415,6 +429,7 @@ impl VmMachine {
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
                 self.is_recorded_upload_running = false;
+                self.served_destination = None;
                 self.background.is_checking_upload = false;
                 self.end_upload();
                 if self.process == Process::Restoring {

@@ -28,6 +28,8 @@ pub struct ReadBackPlan {
     /// This eviction's final upload that a return has turned into a checkpoint. Its packs are omitted,
     /// as they would have been without that return.
     pub interrupted_upload: Option<SnapshotId>,
+    /// Whether it is a migration's base, whose own packs can be of any age.
+    pub includes_own_packs: bool,
 }
 
 /// Parameters of [`Action::SetReadBack`](super::Action::SetReadBack).
@@ -73,6 +75,7 @@ impl VmMachine {
     /// eviction would have to read back each further page.
     pub fn is_background_load_paused(&self) -> bool {
         self.get_eviction_epoch().is_some()
+            || self.migration.is_some()
             || self.intent() == Some(Intent::Retire)
             || self.upload.as_ref().is_some_and(|upload| upload.basis == SnapshotBasis::Partial)
     }
@@ -102,6 +105,9 @@ impl VmMachine {
 
     /// Returns the next read-back that the eviction needs.
     pub fn get_read_back_plan(&self) -> Option<ReadBackPlan> {
+        if self.migration.is_some() {
+            return self.get_migration_read_back_plan();
+        }
         let (assignment, ended) = (self.assignment()?, &self.ended_read_backs);
         // A rewrite inherits no page that the VM holds.
         let is_rewrite = self.is_rewrite_required(assignment)
@@ -129,10 +135,16 @@ impl VmMachine {
                 snapshot: parent.clone(),
                 is_final: false,
                 interrupted_upload,
+                includes_own_packs: false,
             });
         }
         let snapshot = stored.filter(|stored| ended.final_snapshot.as_ref() != Some(stored))?;
-        Some(ReadBackPlan { snapshot, is_final: true, interrupted_upload })
+        Some(ReadBackPlan {
+            snapshot,
+            is_final: true,
+            interrupted_upload,
+            includes_own_packs: false,
+        })
     }
 
     /// Returns the stored snapshot of the VM's latest state, or else the parent. The final snapshot
@@ -145,6 +157,10 @@ impl VmMachine {
         let upload = self.upload.as_ref().filter(|upload| upload.is_latest_state)?;
         let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
         Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
+    }
+
+    pub(super) fn has_read_back(&self, snapshot: &SnapshotRef) -> bool {
+        self.ended_read_backs.final_snapshot.as_ref() == Some(snapshot)
     }
 
     pub(super) fn record_read_back(&mut self, plan: ReadBackPlan) {

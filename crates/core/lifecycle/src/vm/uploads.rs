@@ -102,6 +102,9 @@ impl VmMachine {
         else {
             return Action::Wait(None);
         };
+        if let Some(action) = self.next_migration_action(&assignment) {
+            return action;
+        }
         match &self.upload {
             Some(_) if self.is_upload_obsolete() => {
                 record_coverage("obsolete_upload_stopped");

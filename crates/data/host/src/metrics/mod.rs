@@ -1,5 +1,6 @@
 //! The agent's metrics, read at the time of each scrape.
 
+pub(crate) mod migrations;
 pub(crate) mod restores;
 pub(crate) mod unsaved_age;
 pub(crate) mod uploads;
@@ -86,5 +87,6 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
         registry.register(name, help, ConstCounter::new(value));
     }
     host.restore_metrics.register_histograms(&mut registry);
+    host.migration_metrics.register(&mut registry);
     registry
 }

@@ -3,6 +3,7 @@
 pub(crate) mod access_sampler;
 pub(crate) mod cache_pins;
 pub(crate) mod driver_progress;
+pub(crate) mod migration;
 pub(crate) mod network;
 pub(crate) mod paging;
 mod read_back;

@@ -16,6 +16,7 @@ use sandplane_vm::{Vm, VmError, VmSpec};
 use crate::RestoreMode;
 use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
+use crate::vm::migration::destination::receive_vm;
 use crate::vm::paging::start_paging;
 use crate::vm::records::keep_base_manifest;
 
@@ -27,6 +28,8 @@ enum StartError {
     NoSpace { required_bytes: u64, usable_bytes: u64 },
     #[error(transparent)]
     Restore(#[from] RestoreError),
+    #[error("cannot receive the VM: {}", .0.message)]
+    Migration(sandplane_protocol::ApiError),
 }
 
 /// Creates the VM and restores the snapshot that its assignment names.
@@ -77,8 +80,9 @@ async fn create_restored_vm(
         (Some(snapshot), RestoreMode::Lazy) => {
             restore_lazily(host, slot, assignment, snapshot).await
         }
-        _ => Ok(restore_eagerly(host, slot, create_vm(host, slot, assignment).await?, assignment)
-            .await?),
+        _ => {
+            restore_eagerly(host, slot, create_vm(host, slot, assignment).await?, assignment).await
+        }
     }
 }
 
@@ -99,9 +103,15 @@ async fn finish_restore(
     vm: &dyn Vm,
     device_state: Bytes,
     assignment: &Assignment,
-) -> Result<(), RestoreError> {
+) -> Result<(), StartError> {
+    let device_state = match assignment.migration {
+        Some(vms) => {
+            receive_vm(host, slot, vm, assignment, vms).await.map_err(StartError::Migration)?
+        }
+        None => device_state,
+    };
     let finish = vm.finish_restore(device_state, assignment.saved_id());
-    run_driver_phase(host, slot, RestorePhase::DeviceState, finish).await
+    Ok(run_driver_phase(host, slot, RestorePhase::DeviceState, finish).await?)
 }
 
 async fn create_vm(
@@ -123,7 +133,7 @@ async fn restore_eagerly(
     slot: &VmSlot,
     vm: Arc<dyn Vm>,
     assignment: &Assignment,
-) -> Result<Arc<dyn Vm>, RestoreError> {
+) -> Result<Arc<dyn Vm>, StartError> {
     let write_lineage = write_vm_lineage(&*vm, assignment.to_lineage());
     slot.driver_progress.track(write_lineage).await.map_err(RestoreError::Writer)?;
     let writer = slot.driver_progress.wrap(vm.clone());
@@ -155,13 +165,14 @@ async fn restore_lazily(
     }
     let Some(pager) = vm.get_pager() else {
         drop(open_snapshot);
-        return Ok(restore_eagerly(host, slot, vm, assignment).await?);
+        return restore_eagerly(host, slot, vm, assignment).await;
     };
     let manifest_copy = open_snapshot.get_manifest_copy();
     let open_snapshot = open_snapshot.with_lineage(assignment.to_lineage());
     let pager = slot.driver_progress.wrap(pager);
     let (loader, install) = open_snapshot.start_restore(pager, vm.geometry()).await?;
-    let fault_error = pin!(start_paging(host, slot, &vm, Some(loader)).map(Err));
+    let fault_error =
+        pin!(start_paging(host, slot, &vm, Some(loader)).map(|error| Err(error.into())));
     let device_state = host.measure_phase(RestorePhase::WorkingSet, install).await?;
     // Loading the device state can fault, and would wait forever for a page that cannot be loaded.
     select(pin!(finish_restore(host, slot, &*vm, device_state, assignment)), fault_error)

@@ -16,6 +16,7 @@ use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
+use crate::vm::migration::source::serve_migration;
 use crate::vm::network::{PolicyFollower, apply_network_policy};
 use crate::vm::paging::start_paging;
 use crate::vm::read_back::ReadBackRunner;
@@ -36,7 +37,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 struct VmTask {
     host: Arc<Host>,
     slot: Arc<VmSlot>,
-    /// The restore or upload. Only this task polls it, so dropping it stops it at once.
+    /// The restore, upload or migration. Only this task polls it, so dropping it stops it at once.
     transfer: Fuse<BoxFuture<'static, Observation>>,
     /// The VM's reboots and its exit. `None` until the VM exists.
     events: Option<BoxStream<'static, Observation>>,
@@ -137,6 +138,12 @@ impl VmTask {
             Action::Upload(plan) => {
                 let vm = get_vm(&slot);
                 self.transfer = save_vm(host, slot, vm, plan).boxed().fuse();
+                None
+            }
+            Action::ServeMigration(destination, saved_id) => {
+                let vm = get_vm(&slot);
+                self.transfer =
+                    serve_migration(host, slot, vm, destination, saved_id).boxed().fuse();
                 None
             }
             Action::StopWork => {

@@ -268,7 +268,12 @@ async fn read_back(
     missing_pages: Range<u32>,
     progress: &ReadBackProgress,
 ) -> Result<(), RestoreError> {
-    let plan = ReadBackPlan { snapshot, is_final: true, interrupted_upload: None };
+    let plan = ReadBackPlan {
+        snapshot,
+        is_final: true,
+        interrupted_upload: None,
+        includes_own_packs: false,
+    };
     fixture.engine.read_back(&plan, &[Default::default(), missing_pages.collect()], progress).await
 }
 
@@ -388,7 +393,12 @@ fn read_back_of_a_former_parent_neither_counts_nor_awaits_the_packs_that_were_re
             session.vm.write(Device::Memory, 0..128, 2);
             let successor = fixture.save_session(&mut session, true).await;
             let (plan, progress) = (
-                ReadBackPlan { snapshot, is_final: false, interrupted_upload: None },
+                ReadBackPlan {
+                    snapshot,
+                    is_final: false,
+                    interrupted_upload: None,
+                    includes_own_packs: false,
+                },
                 Default::default(),
             );
             let (engine, missing_pages) = (&fixture.engine, Default::default());
@@ -421,7 +431,12 @@ fn read_back_omits_the_packs_of_an_interrupted_final_upload() {
             assert!(!key.ends_with(".pack"), "read {key}");
             None
         });
-        let plan = ReadBackPlan { snapshot, is_final: true, interrupted_upload };
+        let plan = ReadBackPlan {
+            snapshot,
+            is_final: true,
+            interrupted_upload,
+            includes_own_packs: false,
+        };
         fixture.engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
     });
 }

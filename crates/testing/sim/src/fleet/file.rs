@@ -39,6 +39,8 @@ pub(super) struct Settings {
     /// Number of the workload's bytes that one simulated page stands for.
     pub(super) bytes_per_page: Option<ByteSize>,
     pub(super) restore_mode: RestoreMode,
+    /// Whether drains migrate busy VMs.
+    pub(super) migrate_on_drain: bool,
     /// See [`EngineConfig::hedge_percent`].
     pub(super) hedge_percent: u32,
     /// See [`CoordinatorConfig::max_requests`](sandplane_coordinator::CoordinatorConfig).
@@ -65,6 +67,7 @@ impl Default for Settings {
         Self {
             bytes_per_page: None,
             restore_mode: RestoreMode::default(),
+            migrate_on_drain: false,
             hedge_percent: EngineConfig::default().hedge_percent,
             max_requests: const { NonZeroU32::new(DEFAULT_MAX_REQUESTS as u32).unwrap() },
             sweep_interval: Time(Duration::from_secs(3600)),

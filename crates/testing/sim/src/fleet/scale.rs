@@ -108,6 +108,7 @@ impl<'a> Scale<'a> {
                 ..checkpoints
             },
             restore_mode: settings.restore_mode,
+            migrates_vms: settings.migrate_on_drain,
             engine: self.create_engine_config(),
             cache_bytes: self.to_stored_bytes(host.cache_size.0),
             page_bytes: self.data.page_bytes,
@@ -214,7 +215,11 @@ impl<'a> Scale<'a> {
         if is_scaled {
             let (store, workload, bytes_per_page) =
                 (cluster.store().clone(), workload.clone(), self.data.bytes_per_page);
+            let factor = self.factor;
             cluster.get_peer_links().set_cost_model(move |key, range| {
+                if key == sandplane_protocol::migration::MIGRATION_PATH {
+                    return range.len() as u64 * factor;
+                }
                 let object = store.get_object(key).unwrap_or_default();
                 count_full_bytes(&workload, bytes_per_page, key, &object, range)
             });

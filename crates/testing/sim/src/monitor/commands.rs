@@ -175,6 +175,7 @@ impl Monitor {
                 ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
                 self.check_rollback_target((cluster, damage), truth, records),
+                self.check_migration((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
@@ -303,6 +304,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })
         | Command::Placement(PlacementCommand::EvictEarly { session, .. })
+        | Command::Placement(PlacementCommand::Migrate { session, .. })
         | Command::Session(SessionCommand::Delete(session, _))
         | Command::Session(SessionCommand::ApproveCollection { session, .. }) => Some(session),
         _ => None,
@@ -363,7 +365,7 @@ impl Change<'_> {
     }
 
     /// Checks that a newly activated VM starts from the saved snapshot, and that this snapshot has
-    /// every write that its predecessor acknowledged unless this is a rollback.
+    /// every write that its predecessor acknowledged unless this is a rollback or a migration.
     fn check_activation(&self, truth: &mut SessionTruth) -> Result<(), Finding> {
         let Some(id) = find_activated_vm(self.record).filter(|&id| Some(id) != truth.activated_id)
         else {
@@ -371,7 +373,10 @@ impl Change<'_> {
         };
         let is_rollback =
             self.previous.is_some_and(|it| it.rollback_count() < self.record.rollback_count());
-        let writes_are_saved = if is_rollback { Ok(()) } else { check_writes_saved(truth) };
+        let is_migration =
+            super::migrations::find_completed_migration(self.previous, self.record).is_some();
+        let writes_are_saved =
+            if is_rollback || is_migration { Ok(()) } else { check_writes_saved(truth) };
         let predecessor = truth.activated_id.replace(id).and_then(|id| truth.vms.get_mut(&id));
         if let Some(predecessor) = predecessor {
             predecessor.is_discarded |= is_rollback;

@@ -11,6 +11,7 @@ mod commands;
 mod hosts;
 mod integrity;
 mod leases;
+mod migrations;
 mod network;
 mod objects;
 mod paging;

@@ -28,6 +28,8 @@ impl Monitor {
             return self.report_result(None, check_foreign_vm_event(host, event));
         }
         self.record_metrics(|recorder, now| match event {
+            VmEvent::Captured { id, .. } | VmEvent::CaptureReleased { id }
+                if id.is_migration_round() => {}
             VmEvent::Captured { id, .. } => recorder.start_upload(now, vm.key(), id),
             VmEvent::CaptureReleased { id } => recorder.end_upload(now, vm.key(), id),
             _ => {}
@@ -133,6 +135,14 @@ impl Monitor {
                         return Ok(());
                     }
                 }
+                if truth.migration.destinations.contains(&id) {
+                    truth.migration.received = truth
+                        .migration
+                        .received
+                        .filter(|(other, _)| *other > id)
+                        .or(Some((id, Contents::read(process))));
+                    return Ok(());
+                }
                 return check_restored_contents(truth, process, base);
             }
             VmEvent::Installed { device, pages } => {
@@ -152,6 +162,9 @@ impl Monitor {
                     "answered_while_frozen",
                     "VM {id} answered although it is frozen or its lease has expired"
                 );
+            }
+            VmEvent::Captured { id, .. } if id.is_migration_round() => {
+                self.observe_migration_round(truth, process)
             }
             VmEvent::Captured { id, info, .. } => {
                 vm.captured_page_count = info.pages.iter().map(|pages| pages.len()).sum();

@@ -106,6 +106,10 @@ impl MonitorState {
             !matches!(find_intent(archived_record, vm), None | Some(Intent::Restore));
         // An import can adopt the VM of a fork without the record of its inherited snapshot.
         let may_lack_base = base == Some(SnapshotId::INHERITED) && !archived.has_whole_history();
+        let is_destination = self
+            .sessions
+            .get(record.id())
+            .is_some_and(|truth| truth.migration.destinations.contains(&vm));
         let requirements = [
             ("create", archived_record.is_some_and(Session::exists)),
             (
@@ -114,6 +118,7 @@ impl MonitorState {
             ),
             ("snapshot", may_lack_base || base <= archived_record.and_then(Session::saved_id)),
             ("host", record.host().is_some_and(|host| archived.get_host(host).is_some())),
+            ("migration", !is_destination || find_intent(archived_record, vm).is_some()),
             ("activation", is_activated || !archived.awaits_activations()),
         ];
         for (subject, is_archived) in requirements {

@@ -12,6 +12,7 @@ mod drains;
 mod family;
 mod faults;
 mod former_writer;
+mod migrations;
 mod network;
 mod restore;
 mod settings;
@@ -59,6 +60,8 @@ pub struct Plan {
     pub has_family: bool,
     /// Whether a further client uses a session with the automatic rollback policy.
     pub has_automatic_rollback: bool,
+    /// The time between two migrations that an operator requests, if any.
+    pub migration_interval: Option<Duration>,
     /// Whether an operator drains all hosts once the sessions have settled.
     pub drains_all_hosts: bool,
     /// The faults.
@@ -111,7 +114,11 @@ impl Plan {
         let family = Family::new(self, cluster);
         let clients = join(
             join(join_all(self.spawn_clients(cluster, load)), family.run(self.duration)),
-            join(self.update_network_policies(cluster), automatic_rollback.run_load()),
+            futures::future::join3(
+                self.update_network_policies(cluster),
+                automatic_rollback.run_load(),
+                self.migrate_sessions(cluster),
+            ),
         );
         let settle = async {
             inject_faults(cluster, &self.faults, self.duration).await;

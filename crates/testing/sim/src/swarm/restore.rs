@@ -137,7 +137,10 @@ impl Plan {
             operator.export_backup().await.ok()
         });
         let clients = join(join_all(plan.spawn_clients(cluster, &load)), family.run(plan.duration));
-        let faults = inject_faults(cluster, &plan.faults, plan.duration);
+        let faults = join(
+            inject_faults(cluster, &plan.faults, plan.duration),
+            plan.migrate_sessions(cluster),
+        );
         join3(export_backup, clients, faults).await.0.ok().flatten()
     }
 

@@ -85,6 +85,7 @@ impl Plan {
             load,
             has_family,
             has_automatic_rollback,
+            migration_interval: None,
             client_count: rng.random_range(1..=5),
             client_timeout: rng.draw_millis(500..=16_000),
             duration: FAULT_PHASE_DURATION,
@@ -99,6 +100,7 @@ impl Plan {
                 ..cluster
             },
         }
+        .add_migrations()
     }
 }
 

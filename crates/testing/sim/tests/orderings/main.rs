@@ -12,6 +12,7 @@ mod duplicates;
 mod handles;
 mod host_disks;
 mod loading;
+mod migrations;
 mod moves;
 mod node_loss;
 mod page_faults;

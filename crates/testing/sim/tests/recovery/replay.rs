@@ -497,3 +497,54 @@ fn incomplete_upload_that_was_never_confirmed_does_not_replace_the_archived_snap
     };
     assert_result(None, read_value, AfterConsent(1));
 }
+
+/// Archives a migration of the value 2 to host 2, but not its end. Writes the value 3 there if `is_completed`.
+async fn migrate_in_tail(script: &Script, is_completed: bool) {
+    script.create_idle_session(1).await;
+    let epoch = script.resume_on_host(1).await.unwrap().epoch;
+    script.write_value(2).await;
+    let network = script.cluster.world().network();
+    network.set_filter(|message| {
+        let is_ready = decode_reports(message)?.iter().any(|it| it.event == VmEvent::Restored);
+        is_ready.then_some(MessageAction::Drop)
+    });
+    let request = sandplane_protocol::api::MigrateSession { epoch, host: None };
+    let migration = script.client.migrate_session(&script.id, &request);
+    script
+        .cluster
+        .client_runtime()
+        .timeout(Duration::from_millis(500), migration)
+        .await
+        .unwrap_err();
+    script.set_archive_stalled(true).await;
+    if is_completed {
+        network.set_filter(|_| None);
+        script
+            .wait_for_state(|state| state.get_session(&script.id).unwrap().has_migrated_from(epoch))
+            .await;
+        script.write_value(3).await;
+    }
+    lose_replicas(script).await;
+    network.set_filter(|_| None);
+}
+
+#[test]
+fn open_migration_ends_as_its_destination_witnesses() {
+    for (planted_bug, is_completed, is_destination_lost, expected) in [
+        (None, true, false, Current(3)),
+        (None, false, false, Current(2)),
+        (None, true, true, AfterConsent(2)),
+        (None, false, true, AfterConsent(2)),
+        (Some("r34_recovery_thaws_source"), false, true, Current(2)),
+    ] {
+        let read_value = async |script: &Script| {
+            migrate_in_tail(script, is_completed).await;
+            if is_destination_lost {
+                script.cluster.cut_power(Node::Host(2));
+            }
+            script.restore_backup(create_backup(script)).await;
+            script.read_with_consent().await
+        };
+        assert_result(planted_bug, read_value, expected);
+    }
+}

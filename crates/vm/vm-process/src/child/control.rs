@@ -59,6 +59,9 @@ async fn apply_command(
         Command::WritePages(device, pages) => {
             start_restore_control()?.write_pages(device, &pages, &payload)?;
         }
+        Command::WriteUnsavedPages(device, pages) => {
+            start_restore_control()?.write_unsaved_pages(device, &pages, &payload)?;
+        }
         Command::FinishRestore { base } => {
             // Dirty tracking starts first, because loading a device can write guest memory.
             start_restore_control()?.finish_restore(base)?;

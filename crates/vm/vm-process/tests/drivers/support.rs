@@ -42,6 +42,9 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
     let now = read_boot_clock();
     let assignment = Assignment {
         peer: None,
+        migration: None,
+        migration_grant: None,
+        is_departure_requested: false,
         is_verification_required: false,
         early_idle_time: None,
         session: key.session.clone(),

@@ -119,6 +119,15 @@ impl Vm for WindowVm {
         self.0.geometry()
     }
 
+    async fn write_unsaved_pages(
+        &self,
+        _: Device,
+        _: &RoaringBitmap,
+        _: Bytes,
+    ) -> Result<(), VmError> {
+        unimplemented!("the windows alone cannot migrate a guest")
+    }
+
     async fn finish_restore(
         &self,
         device_state: Bytes,

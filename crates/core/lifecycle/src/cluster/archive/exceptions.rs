@@ -38,6 +38,7 @@ impl Command {
             )
             | Self::Placement(
                 PlacementCommand::SetHostHealth { .. }
+                | PlacementCommand::Migrate { .. }
                 | PlacementCommand::EvictEarly { .. }
                 | PlacementCommand::MoveRestore { .. },
             )
@@ -99,6 +100,8 @@ impl VmEvent {
                 | Self::Rebooted { .. }
                 | Self::DrainReady
                 | Self::Unsavable
+                | Self::Departing { .. }
+                | Self::MigrationStalled(_)
         )
     }
 }

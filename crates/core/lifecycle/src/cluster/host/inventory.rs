@@ -38,6 +38,9 @@ pub struct VmInventory {
     /// The latest applied index at which it had no pin, and no VM that could add one.
     #[tag(8)]
     pub unpinned_index: Option<LogIndex>,
+    /// Whether a drain migrates its busy VMs. Otherwise it evicts all of them.
+    #[tag(50)]
+    pub migrates_vms: bool,
 }
 
 impl Host {

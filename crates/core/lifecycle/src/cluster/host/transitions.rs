@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 
-use crate::cluster::session::{Contact, Eviction};
+use crate::cluster::session::Contact;
 use crate::cluster::transaction::Transaction;
 use crate::{
     AttemptOutcome, Generation, Host, HostHealth, HostId, Incarnation, Lease, LeaseId, LeaseState,
@@ -132,7 +132,7 @@ impl Transaction<'_> {
         self.update_sessions_on_host(id, |transaction, session| {
             transaction.move_starting_vm(session, id, "the host is draining");
             if session.activated.as_ref().is_some_and(|vm| vm.placement.host == *id) {
-                session.start_eviction(Eviction::Drain);
+                transaction.request_departure(session);
             }
         });
     }

@@ -24,10 +24,11 @@ impl Session {
             && self.may_have_former_vm()
     }
 
-    /// Returns whether `vm` is its starting VM, and its host need not verify the saved snapshot.
+    /// Returns whether `vm` is being restored, and its host need not verify the saved snapshot.
     pub fn is_starting_without_verification(&self, vm: VmId) -> bool {
-        self.starting.as_ref().is_some_and(|starting| starting.placement.vm == vm)
-            && !self.is_verified_rollback()
+        (self.starting.as_ref().is_some_and(|starting| starting.placement.vm == vm)
+            && !self.is_verified_rollback())
+            || self.get_migration_vms().is_some_and(|vms| vms.destination == vm)
     }
 
     /// Returns whether its starting VM is restored, and is activated by the verdict on its snapshot.

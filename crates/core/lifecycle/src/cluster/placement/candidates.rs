@@ -78,6 +78,17 @@ impl ClusterState {
                     options.candidates = rank_hosts(&session);
                 }
             }
+            Command::Placement(crate::PlacementCommand::Migrate {
+                session,
+                host: None,
+                candidates,
+                ..
+            }) => {
+                *candidates = self
+                    .get_session(session)
+                    .map(|session| rank_hosts(&session))
+                    .unwrap_or_default();
+            }
             Command::Host(HostCommand::Report { reports, candidates, .. }) => {
                 for report in reports {
                     if let VmEvent::RestoreFailed(failure) = &report.event
@@ -85,6 +96,10 @@ impl ClusterState {
                         && session.get_movable_vm() == Some(report.vm)
                     {
                         session.record_attempt(failure.kind.into());
+                        candidates.insert(report.session.clone(), rank_hosts(&session));
+                    } else if report.event == (VmEvent::Departing { is_busy: true })
+                        && let Some(session) = self.get_session(&report.session)
+                    {
                         candidates.insert(report.session.clone(), rank_hosts(&session));
                     }
                 }
@@ -139,7 +154,7 @@ impl ClusterState {
     }
 
     /// Returns the best of `candidates` that can start `session`.
-    pub(super) fn choose_candidate(
+    pub(crate) fn choose_candidate(
         &self,
         session: &Session,
         candidates: &[Candidate],

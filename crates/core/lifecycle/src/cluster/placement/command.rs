@@ -7,7 +7,8 @@ use sandplane_encoding::Numbered;
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Epoch, EventCause, HostFaults, HostId, Incarnation, Refusal, SessionId, VmId,
+    Candidate, ClusterState, Epoch, EventCause, HostFaults, HostId, Incarnation, Refusal,
+    SessionId, VmId,
 };
 
 /// A command on the health of hosts and the placement of restores.
@@ -52,6 +53,22 @@ pub enum PlacementCommand {
         #[tag(3)]
         min_idle_time: Duration,
     },
+    /// Starts to move a session's running VM to another host.
+    #[tag(50)]
+    Migrate {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// Its expected epoch.
+        #[tag(2)]
+        epoch: Epoch,
+        /// The only host to which it may move.
+        #[tag(3)]
+        host: Option<HostId>,
+        /// The hosts for the new VM, as ranked by the proposer.
+        #[tag(4)]
+        candidates: Vec<Candidate>,
+    },
 }
 
 impl PlacementCommand {
@@ -66,6 +83,9 @@ impl PlacementCommand {
             Self::MoveRestore { session, vm, targets } => {
                 transaction.move_restore(&session, vm, &targets)
             }
+            Self::Migrate { session, epoch, host, candidates } => {
+                transaction.migrate(&session, epoch, host.as_ref(), &candidates)
+            }
         }
     }
 }
@@ -75,6 +95,7 @@ impl SubjectCommand for PlacementCommand {
         match self {
             Self::EvictEarly { .. } => EventCause::CapacityPressure,
             Self::MoveRestore { .. } => EventCause::RestoreMoved,
+            Self::Migrate { .. } => EventCause::Migration,
             Self::SetHostHealth { .. } => EventCause::Other,
         }
     }

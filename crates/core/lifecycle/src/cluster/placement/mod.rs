@@ -44,7 +44,7 @@ impl Transaction<'_> {
             self.state.choose_host(session, pinned_host.as_ref(), candidates)
         };
         let host = host.ok_or_else(|| self.explain_missing_host(session))?;
-        session.epoch = session.epoch.next();
+        session.epoch = session.get_issued_epoch().next();
         session.end_previous_request();
         session.starting = Some(Box::new(StartingVm {
             pinned_host,

@@ -306,6 +306,7 @@ impl Transaction<'_> {
             self.require_lookups();
         }
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
+            session.forget_migration();
             (session.starting, session.activated, session.retired) = (None, None, Vec::new());
             (session.start_failure, session.alarm_epoch) = (None, None);
             session.epoch = Epoch(floor);

@@ -202,8 +202,10 @@ impl Session {
             return false;
         }
         if let Some(vm) = self.activated.as_ref().filter(|vm| vm.placement.is_same_vm(placement)) {
-            // A former cluster that still runs could complete an eviction after the answer.
-            return evidence.is_current && vm.eviction.is_none();
+            // A former cluster that still runs could complete an eviction or a migration after the answer.
+            let is_migrating =
+                self.get_migration().is_some() && !is_bug_planted("r34_recovery_thaws_source");
+            return evidence.is_current && vm.eviction.is_none() && !is_migrating;
         }
         let is_starting = self.starting.as_ref().is_some_and(|vm| vm.placement == *placement);
         evidence.may_have_run
@@ -358,6 +360,7 @@ impl Transaction<'_> {
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             // If it has never run, the next agent reports it as unassigned.
             session.starting = None;
+            session.forget_migration();
             session.clear_restore_attempts();
             match replay.latest_vms.get(&session.id) {
                 Some(vm) => self.adopt_latest_vm(&mut session, vm),

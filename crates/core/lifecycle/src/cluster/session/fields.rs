@@ -52,6 +52,8 @@ pub(crate) struct SessionExtension {
     pub(crate) expiry: SessionExpiry,
     #[tag(30)]
     pub(crate) catalog: catalog::SessionFields,
+    #[tag(50)]
+    pub(crate) migration: super::migration::SessionFields,
 }
 
 /// What hosts reported about the latest activated VM.

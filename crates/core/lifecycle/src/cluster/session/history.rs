@@ -41,7 +41,8 @@ impl VmEvent {
             Self::RestoreFailed(_) => EventCause::RestoreFailed,
             Self::Serving => EventCause::VmServing,
             Self::Idle { .. } => EventCause::IdleTimeout,
-            Self::DrainReady => EventCause::Drain,
+            Self::DrainReady | Self::Departing { .. } => EventCause::Drain,
+            Self::MigrationStalled(_) => EventCause::Migration,
             Self::EvictionRefused(_) => EventCause::EvictionRefused,
             Self::SnapshotStored(_) => EventCause::SnapshotSaved,
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,
@@ -78,6 +79,19 @@ impl Transaction<'_> {
         if previous.map(summarize) != Some(summarize(session)) {
             let mut event = self.create_event(session);
             event.host = event.host.or_else(|| previous?.host().cloned());
+            if event.state == SessionState::Evicting
+                && previous.is_some_and(|it| it.extension().migration.is_departure_requested)
+            {
+                event.cause = EventCause::Drain;
+            }
+            self.effect.events.push((session.id.clone(), event));
+        }
+        let failure = session.get_migration_failure();
+        if let Some(failure) = failure.filter(|_| {
+            previous.and_then(Session::get_migration).is_some() && session.get_migration().is_none()
+        }) {
+            let event =
+                SessionEvent { rejection: Some(failure.into()), ..self.create_event(session) };
             self.effect.events.push((session.id.clone(), event));
         }
     }

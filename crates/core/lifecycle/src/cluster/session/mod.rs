@@ -17,6 +17,7 @@ pub(crate) mod drain;
 pub(crate) mod expiry;
 pub(crate) mod fields;
 pub(crate) mod history;
+pub(crate) mod migration;
 pub(crate) mod network;
 pub(crate) mod records;
 pub(crate) mod reports;
@@ -409,7 +410,8 @@ impl Session {
 
     pub(crate) fn unretired_placements(&self) -> impl Iterator<Item = &Placement> {
         let starting = self.starting.iter().map(|vm| &vm.placement);
-        starting.chain(self.activated.iter().map(|vm| &vm.placement))
+        let destination = self.get_migration().map(|migration| &migration.destination);
+        starting.chain(self.activated.iter().map(|vm| &vm.placement)).chain(destination)
     }
 
     pub(crate) fn placements(&self) -> impl Iterator<Item = &Placement> {
@@ -421,13 +423,14 @@ impl Session {
         self.placements().map(|placement| {
             let activated = self.activated.as_deref().filter(|vm| vm.placement == *placement);
             let is_starting = self.starting.as_ref().is_some_and(|vm| vm.placement == *placement);
+            let is_destination = self.is_migration_destination(placement);
             let intent = match activated {
                 Some(vm) if vm.contact != Contact::Leased => Intent::Hold,
                 Some(ActivatedVm { eviction: Some(eviction), .. }) => {
                     Intent::Evict { attempt: self.attempt, is_forced: *eviction != Eviction::Idle }
                 }
                 Some(vm) => Intent::Serve { is_confirmed: vm.confirmed_epoch == self.epoch },
-                None if is_starting => Intent::Restore,
+                None if is_starting || is_destination => Intent::Restore,
                 None => Intent::Retire,
             };
             let status = activated.map(|_| &self.extension().last_vm);
@@ -436,7 +439,8 @@ impl Session {
             let assignment = Assignment {
                 session: self.id.clone(),
                 vm: placement.vm,
-                epoch: self.epoch,
+                // Only the id of a migration's destination can exceed the epoch.
+                epoch: self.epoch.max(Epoch(placement.vm.0)),
                 incarnation: placement.incarnation,
                 intent,
                 is_drain: intent != Intent::Hold
@@ -458,9 +462,7 @@ impl Session {
                     Intent::Retire => BTreeMap::new(),
                     _ => self.spec.metadata.clone(),
                 },
-                // A session that was recovered from its VM alone may have an unknown template.
-                is_rewrite_required: self.has_suspect_parent()
-                    || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm())),
+                is_rewrite_required: self.is_rewrite_required(),
                 is_verification_required: is_starting && self.is_verified_rollback(),
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 network: self.network().clone(),
@@ -475,13 +477,27 @@ impl Session {
                 rollback_count: activated.map_or(0, |_| self.rollback_count),
                 required_index: match intent {
                     Intent::Retire => self.extension().archive.destroy_index,
+                    _ if is_destination => {
+                        self.get_migration().map(|it| it.index).unwrap_or_default()
+                    }
                     _ => self.get_run_index(),
                 },
                 is_save_unarchived: self.is_save_unarchived(),
                 peer: None,
+                migration: self.get_migration_vms().filter(|_| intent != Intent::Retire),
+                migration_grant: None,
+                is_departure_requested: activated.is_some()
+                    && self.extension().migration.is_departure_requested,
             };
             (&placement.host, assignment)
         })
+    }
+
+    /// Returns whether the next snapshot of its VM must inherit no page.
+    fn is_rewrite_required(&self) -> bool {
+        // A session that was recovered from its VM alone may have an unknown template.
+        self.has_suspect_parent()
+            || (self.saved.is_none() && (self.is_unverified || self.has_adopted_vm()))
     }
 
     pub(crate) fn check_epoch(&self, expected: Epoch) -> Result<(), Refusal> {

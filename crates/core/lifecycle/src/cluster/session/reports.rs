@@ -37,7 +37,10 @@ impl Transaction<'_> {
             let change_count = self.effect.sessions.len();
             self.cause = report.event.get_cause();
             self.delays_vms = report.event.delays_vms();
-            if report.epoch > session.epoch {
+            if session.is_migration_destination(&reporter) {
+                self.cause = crate::EventCause::Migration;
+            }
+            if report.epoch > session.get_issued_epoch() {
                 self.raise_epoch_alarm(&mut session, report.epoch);
             } else if self.state.is_log_lost() {
                 continue;
@@ -113,6 +116,7 @@ impl Transaction<'_> {
         candidates: &[Candidate],
     ) {
         let is_starting = session.starting.as_ref().is_some_and(|vm| vm.placement == reporter);
+        let is_destination = session.is_migration_destination(&reporter);
         let is_activated =
             session.activated.as_ref().is_some_and(|vm| vm.placement.is_same_vm(&reporter));
         let is_current =
@@ -121,6 +125,20 @@ impl Transaction<'_> {
             VmEvent::Restored if is_starting => self.activate(session),
             VmEvent::RestoreFailed(failure) if is_starting => {
                 self.handle_restore_failure(session, &failure, candidates)
+            }
+            VmEvent::Restored if is_destination => self.complete_migration(session),
+            VmEvent::RestoreFailed(failure) if is_destination => {
+                self.fail_migration(session, &failure)
+            }
+            VmEvent::MigrationStalled(destination) => {
+                if session.get_migration_vms()
+                    == Some(crate::MigrationVms { source: reporter.vm, destination })
+                {
+                    session.abort_migration("the transfer made no progress");
+                }
+            }
+            VmEvent::Departing { is_busy } if is_activated => {
+                self.start_departure(session, is_busy, candidates)
             }
             VmEvent::Present if is_activated && is_current => self.adopt(session, reporter),
             VmEvent::Located if is_activated && is_current && self.is_lease_covered(session) => {
@@ -168,6 +186,7 @@ impl Transaction<'_> {
         event: VmEvent,
         unix_millis: i64,
     ) {
+        let is_migrating = session.get_migration().is_some();
         let leased_vm = session
             .activated
             .as_mut()
@@ -190,6 +209,9 @@ impl Transaction<'_> {
             VmEvent::SnapshotStored(_)
                 if self.state.get_seal_index().is_some()
                     && !is_bug_planted("r15_former_store_snapshot_is_recorded") => {}
+            // The destination restores the saved snapshot, and receives only the later writes.
+            VmEvent::SnapshotStored(_)
+                if is_migrating && !is_bug_planted("r33_base_is_replaced") => {}
             VmEvent::SnapshotStored(stored) => self.record_snapshot(session, stored, unix_millis),
             _ => {}
         }

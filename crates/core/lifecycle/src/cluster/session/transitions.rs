@@ -139,6 +139,7 @@ impl Transaction<'_> {
             if session.deleted_at_epoch.is_some() && !session.has_epoch_alarm() {
                 return Ok(());
             }
+            session.abort_migration("the session was deleted");
             if let Some(vm) = session.starting.take() {
                 session.retire(vm.placement, false);
             }
@@ -147,8 +148,10 @@ impl Transaction<'_> {
             }
             session.deleted_at_epoch = Some(session.epoch);
             // The session now owns every VM and object that has its id.
-            session.epoch =
-                session.epoch.max(session.alarm_epoch.take().unwrap_or_default()).next();
+            session.epoch = session
+                .get_issued_epoch()
+                .max(session.alarm_epoch.take().unwrap_or_default())
+                .next();
             session.first_epoch = Epoch::default();
             (session.saved, session.extension) = (None, None);
             session.is_unverified = false;

@@ -46,6 +46,11 @@ impl CoordinatorLink {
         }
     }
 
+    /// Sets [`VmInventory::migrates_vms`] before the first inventory.
+    pub(crate) fn set_migrates_vms(&self, migrates_vms: bool) {
+        self.state.lock().inventory.migrates_vms = migrates_vms;
+    }
+
     /// Asks the coordinators to drain this incarnation, with the next inventory.
     pub(crate) fn announce_shutdown(&self) {
         let inventory = &mut self.state.lock().inventory;

@@ -3,6 +3,7 @@
 mod archive;
 mod late_resumes;
 mod lost_pages;
+mod migrations;
 mod sequences;
 mod slow_restores;
 
@@ -15,6 +16,7 @@ use sandplane_protocol::node::Register;
 use sandplane_protocol::rpc::Rpc;
 use sandplane_vm_sim::DiskLoss;
 
+pub(super) use self::migrations::generate_migration_faults;
 use super::settings::Draw;
 use crate::host_messages::{ASSIGNMENTS_PATH, HEARTBEAT_PATH, REPORT_PATH};
 use crate::{ClusterConfig, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClass, Trigger};

@@ -1,0 +1,146 @@
+//! The source's side of a migration (R33, R34).
+//!
+//! Once admission is closed, only an assignment without the migration lets the VM run again. That
+//! assignment proves that the destination can never be activated.
+
+use std::time::Duration;
+
+use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::{Action, HostView, Process, ReadBackPlan, RunState, UnsavedAges, VmMachine};
+use crate::{Assignment, Instant, VmEvent, VmId};
+
+/// Limit on the time without a transfer while the VM serves. It is not saved meanwhile.
+const PRECOPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limit on the time without a transfer while admission is closed.
+const FREEZE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A drain migrates a VM that had a request within this time or since its last save, and evicts any other.
+const BUSY_PERIOD: Duration = Duration::from_secs(30);
+
+/// The migration of which the VM is the source.
+#[derive(Debug)]
+pub(super) struct OutgoingMigration {
+    destination: VmId,
+    progress_time: Instant,
+    /// Set once admission is closed, to the time until which open requests may finish.
+    pub(super) grace_deadline: Option<Instant>,
+}
+
+impl VmMachine {
+    pub(super) fn follow_migration(&mut self, assignment: &Assignment, now: Instant) {
+        let destination = assignment.get_migration_destination();
+        if self.get_migration_destination() != destination {
+            if self.is_closed_for_migration() && assignment.intent != crate::Intent::Retire {
+                record_coverage("frozen_migration_aborted");
+            }
+            self.reset_read_backs();
+            self.migration = destination.map(|destination| OutgoingMigration {
+                destination,
+                progress_time: now,
+                grace_deadline: None,
+            });
+        }
+    }
+
+    /// Returns the VM to which this one migrates.
+    pub fn get_migration_destination(&self) -> Option<VmId> {
+        self.migration.as_ref().map(|migration| migration.destination)
+    }
+
+    pub(super) fn is_closed_for_migration(&self) -> bool {
+        self.migration.as_ref().is_some_and(|migration| migration.grace_deadline.is_some())
+    }
+
+    fn find_migration(&mut self, destination: VmId) -> Option<&mut OutgoingMigration> {
+        self.migration.as_mut().filter(|migration| migration.destination == destination)
+    }
+
+    /// Records that `destination` has received data.
+    pub fn record_migration_progress(&mut self, destination: VmId, now: Instant) {
+        let Some(migration) = self.find_migration(destination) else { return };
+        migration.progress_time = now;
+        if is_bug_planted("r34_source_thaws_without_abort") {
+            migration.grace_deadline = None;
+        }
+    }
+
+    /// Returns whether the pages that the VM shares with its saved snapshot are pinned or were read
+    /// back (R30). The destination does not receive those.
+    pub fn is_migration_base_verified(&self) -> bool {
+        self.get_read_back_plan().is_none()
+            && self.assignment().is_some_and(|assignment| !self.is_rewrite_required(assignment))
+    }
+
+    /// Closes admission for the last round of the migration to `destination`.
+    pub fn close_for_migration(&mut self, destination: VmId, host: &HostView) {
+        let Some(migration) = self.find_migration(destination) else { return };
+        if host.now
+            <= *migration.grace_deadline.get_or_insert(host.now + host.eviction_grace_period)
+        {
+            migration.progress_time = host.now;
+        }
+    }
+
+    /// Returns the ages of the VM's unsaved writes once it is frozen for the migration to `destination`.
+    pub fn get_handover(&self, destination: VmId, host: &HostView) -> Option<UnsavedAges> {
+        let assignment = self.get_leased_assignment(host)?;
+        let is_frozen = self.process == Process::Alive(RunState::Frozen);
+        let is_ready = self.get_migration_destination() == Some(destination)
+            && self.is_closed_for_migration()
+            && is_frozen
+            && self.is_migration_base_verified()
+            && self.reboot_count <= assignment.vm_reboot_count;
+        is_ready.then(|| self.checkpoints.compute_unsaved_ages(host.now))
+    }
+
+    /// Returns the time at which the migration counts as stalled.
+    pub(super) fn get_migration_deadline(&self) -> Option<Instant> {
+        let migration = self.migration.as_ref()?;
+        Some(match migration.grace_deadline {
+            Some(_) if is_bug_planted("r34_freeze_has_no_deadline") => return None,
+            Some(_) => migration.progress_time + FREEZE_STALL_TIMEOUT,
+            None => migration.progress_time + PRECOPY_STALL_TIMEOUT,
+        })
+    }
+
+    /// Returns the action that replaces the VM's uploads while it migrates.
+    pub(super) fn next_migration_action(&mut self, assignment: &Assignment) -> Option<Action> {
+        let destination = self.get_migration_destination()?;
+        Some(if self.upload.is_some() {
+            Action::StopWork
+        } else if self.served_destination.replace(destination).is_none() {
+            Action::ServeMigration(destination, assignment.saved_id())
+        } else {
+            Action::Wait(None)
+        })
+    }
+
+    pub(super) fn get_migration_read_back_plan(&self) -> Option<ReadBackPlan> {
+        let snapshot = self.assignment()?.parent()?.clone();
+        let plan = ReadBackPlan {
+            snapshot,
+            is_final: true,
+            interrupted_upload: None,
+            includes_own_packs: true,
+        };
+        (!self.has_read_back(&plan.snapshot) && !is_bug_planted("r34_source_skips_read_back"))
+            .then_some(plan)
+    }
+
+    pub(super) fn get_migration_event(
+        &self,
+        assignment: &Assignment,
+        host: &HostView,
+    ) -> Option<VmEvent> {
+        let Some(destination) = self.get_migration_destination() else {
+            let is_busy = self.has_open_requests()
+                || host.now < self.last_activity + BUSY_PERIOD
+                || self.checkpoints.has_unsaved_requests;
+            let is_busy = is_busy && self.process != Process::Exited;
+            return assignment.is_departure_requested.then_some(VmEvent::Departing { is_busy });
+        };
+        let is_stalled = self.process == Process::Exited
+            || self.get_migration_deadline().is_some_and(|deadline| deadline <= host.now);
+        is_stalled.then_some(VmEvent::MigrationStalled(destination))
+    }
+}

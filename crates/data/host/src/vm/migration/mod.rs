@@ -1,0 +1,71 @@
+//! Transferring a running VM's unsaved writes between two hosts (R33).
+//!
+//! The destination restores the saved snapshot, and pulls the pages written since in rounds. Each round is
+//! a capture on top of the previous one. The last is that of the frozen VM.
+
+pub(crate) mod destination;
+pub(crate) mod source;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use sandplane_encoding::Numbered;
+use sandplane_lifecycle::UnsavedAges;
+use sandplane_protocol::migration::MigrationAccess;
+use sandplane_protocol::rpc::{decode_message, encode_message};
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_vm::{Device, PageSets};
+
+/// Limit on the pages in one reply.
+const MAX_READ_BYTES: u32 = 1 << 20;
+
+#[derive(Clone, Debug, Numbered)]
+pub(crate) struct MigrationRequest {
+    #[tag(1, required)]
+    access: MigrationAccess,
+    /// From 1. Only the source's latest round, and the start of the next, are valid.
+    #[tag(2)]
+    round_number: u32,
+    #[tag(3, required)]
+    step: Step,
+}
+
+#[derive(Clone, Debug, Numbered)]
+enum Step {
+    /// The reply is an `Option<Round>`. After `None` the request is repeated.
+    #[tag(1)]
+    Capture {
+        #[tag(1)]
+        is_last: bool,
+    },
+    /// The reply is the contents of these pages of the round.
+    #[tag(2)]
+    Read(Device, RoaringBitmap),
+}
+
+#[derive(Clone, Debug, Numbered)]
+struct Round {
+    /// The pages written since the previous round, or since the saved snapshot.
+    #[tag(1)]
+    pages: PageSets,
+    /// Set if the VM is frozen, and runs no more unless the migration is aborted.
+    #[tag(2)]
+    handover: Option<UnsavedAges>,
+    /// Empty without `handover`.
+    #[tag(3)]
+    device_state: Bytes,
+}
+
+fn encode_round(round: Option<&Round>) -> Bytes {
+    encode_message(&round).into()
+}
+
+fn decode_round(data: &[u8]) -> Result<Option<Round>, ApiError> {
+    decode_message(data)
+}
+
+/// No snapshot's hash covers the transferred pages, so each reply carries its checksum in this header.
+const CHECKSUM_HEADER: &str = "sandplane-crc32";
+
+fn create_error(message: impl std::fmt::Display) -> ApiError {
+    ErrorCode::Unavailable.with_message(message)
+}

@@ -1,0 +1,189 @@
+//! Answering the destination of a VM's migration.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::{mpsc, oneshot};
+use futures::{SinkExt, StreamExt};
+use roaring::RoaringBitmap;
+use sandplane_lifecycle::{HostView, Observation, SnapshotId, VmId, VmMachine};
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_runtime::Response;
+use sandplane_vm::{Capture, Device, Vm};
+
+use super::{
+    CHECKSUM_HEADER, MAX_READ_BYTES, MigrationRequest, Round, Step, create_error, encode_round,
+};
+use crate::host::{Host, VmSlot};
+
+/// A request waits this long for the VM, and is then answered with no round.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_OPEN_REQUESTS: usize = 16;
+
+type Exchange = (MigrationRequest, oneshot::Sender<Result<Bytes, ApiError>>);
+
+/// The destination that a VM's task serves, and the queue of its requests. Only that task holds the
+/// capture, so the end of the migration releases it at once.
+pub(crate) type RequestQueue = (VmId, mpsc::Sender<Exchange>);
+
+struct CapturedRound {
+    number: u32,
+    round: Round,
+    capture: Arc<dyn Capture>,
+}
+
+struct Source {
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    vm: Arc<dyn Vm>,
+    destination: VmId,
+    saved_id: Option<SnapshotId>,
+    latest_round: tokio::sync::Mutex<Option<CapturedRound>>,
+}
+
+/// Passes `request` to the task of its VM.
+pub(crate) async fn answer_request(
+    host: &Host,
+    request: MigrationRequest,
+) -> Result<Response, ApiError> {
+    let access = &request.access;
+    access.check_token(&host.config.host_tokens, &host.identity.cluster)?;
+    let (key, destination) = ((access.session.clone(), access.vms.source), access.vms.destination);
+    let slot =
+        host.state.lock().vms.get(&key).cloned().ok_or_else(|| create_error("the VM is gone"))?;
+    // The destination can get its assignment first.
+    let find_queue = || slot.migration_requests.lock().clone().filter(|(id, _)| *id == destination);
+    let queue = host.runtime.timeout(READINESS_TIMEOUT, slot.wait_for_value(find_queue)).await;
+    let data = match queue {
+        Ok((_, mut queue)) => {
+            let (sender, reply) = oneshot::channel();
+            queue.send((request, sender)).await.ok();
+            reply.await.map_err(|_| create_error("the migration has ended"))??
+        }
+        Err(_) if matches!(request.step, Step::Capture { .. }) => encode_round(None),
+        Err(_) => return Err(create_error("the VM is not migrating to that destination")),
+    };
+    let checksum = crc32fast::hash(&data);
+    let mut response = Response::new(data.into());
+    response.headers_mut().insert(CHECKSUM_HEADER, checksum.into());
+    Ok(response)
+}
+
+/// Performs [`Action::ServeMigration`](sandplane_lifecycle::Action::ServeMigration). It never completes.
+pub(crate) fn serve_migration(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    vm: Arc<dyn Vm>,
+    destination: VmId,
+    saved_id: Option<SnapshotId>,
+) -> impl Future<Output = Observation> {
+    let (sender, requests) = mpsc::channel(MAX_OPEN_REQUESTS);
+    *slot.migration_requests.lock() = Some((destination, sender));
+    let source = Source { host, slot, vm, destination, saved_id, latest_round: Default::default() };
+    async move {
+        let answer = async |(request, reply): Exchange| {
+            let result = match request.step {
+                Step::Capture { is_last } => {
+                    source.capture_round(request.round_number, is_last).await
+                }
+                Step::Read(device, pages) => {
+                    source.read_pages(request.round_number, device, &pages).await
+                }
+            };
+            reply.send(result).ok();
+        };
+        requests.for_each_concurrent(MAX_OPEN_REQUESTS, answer).await;
+        std::future::pending().await
+    }
+}
+
+impl Source {
+    async fn wait_for_machine<T>(
+        &self,
+        check: impl Fn(&mut VmMachine, &HostView) -> Option<T>,
+    ) -> Option<T> {
+        let wait = self.slot.wait_for_value(|| self.host.with_machine(&self.slot, &check));
+        self.host.runtime.timeout(READINESS_TIMEOUT, wait).await.ok()
+    }
+
+    fn record_progress(&self) {
+        self.slot
+            .machine
+            .lock()
+            .record_migration_progress(self.destination, self.host.runtime.now());
+        self.slot.task_signal.notify_one();
+    }
+
+    async fn capture_round(&self, number: u32, is_last: bool) -> Result<Bytes, ApiError> {
+        let (slot, destination) = (&self.slot, self.destination);
+        let mut latest_round = self.latest_round.lock().await;
+        let latest_number = latest_round.as_ref().map_or(0, |latest| latest.number);
+        if let Some(latest) = latest_round.as_ref().filter(|_| number == latest_number) {
+            return Ok(encode_round(Some(&latest.round)));
+        }
+        if number != latest_number + 1 {
+            return Err(create_round_error(number, latest_number));
+        }
+        let is_verified = |machine: &mut VmMachine, _: &HostView| {
+            machine.is_migration_base_verified().then_some(())
+        };
+        if self.wait_for_machine(is_verified).await.is_none() {
+            return Ok(encode_round(None));
+        }
+        let mut handover = None;
+        if is_last {
+            self.host
+                .with_machine(slot, |machine, view| machine.close_for_migration(destination, view));
+            slot.task_signal.notify_one();
+            handover = self
+                .wait_for_machine(|machine, view| machine.get_handover(destination, view))
+                .await;
+            if handover.is_none() {
+                return Ok(encode_round(None));
+            }
+        }
+        let create_id = |number| SnapshotId::for_migration_round(slot.key.vm, number);
+        let parent = if number == 1 { self.saved_id } else { Some(create_id(latest_number)) };
+        let capture =
+            self.vm.capture(create_id(number), parent, false).await.map_err(create_error)?;
+        let info = capture.info();
+        if !info.is_incremental {
+            return Err(ErrorCode::InvalidState
+                .with_message("the VM cannot tell which pages differ from the saved snapshot"));
+        }
+        let device_state = if is_last { info.device_state.clone() } else { Bytes::new() };
+        let round = Round { pages: info.pages.clone(), handover, device_state };
+        self.record_progress();
+        Ok(encode_round(Some(&latest_round.insert(CapturedRound { number, round, capture }).round)))
+    }
+
+    async fn read_pages(
+        &self,
+        number: u32,
+        device: Device,
+        pages: &RoaringBitmap,
+    ) -> Result<Bytes, ApiError> {
+        let length = pages.len() * u64::from(self.vm.geometry().page_bytes);
+        if length > MAX_READ_BYTES.into() {
+            return Err(ErrorCode::TooLarge.with_message(format_args!(
+                "pages has {length} bytes, and the limit is {MAX_READ_BYTES}"
+            )));
+        }
+        let capture = match &*self.latest_round.lock().await {
+            Some(latest) if latest.number == number => latest.capture.clone(),
+            latest => {
+                return Err(create_round_error(number, latest.as_ref().map_or(0, |it| it.number)));
+            }
+        };
+        let data = capture.read_pages(device, pages).await.map_err(create_error)?;
+        self.record_progress();
+        Ok(data)
+    }
+}
+
+fn create_round_error(number: u32, latest_number: u32) -> ApiError {
+    ErrorCode::InvalidState.with_message(format_args!(
+        "round_number is {number}, but the latest round is {latest_number}"
+    ))
+}
