@@ -34,6 +34,17 @@ def get_host(sandbox_id: str) -> str:
     return str(run_cli("session", "get", sandbox_id)["host"])
 
 
+def migrate_sandbox(sandbox_id: str) -> None:
+    """Repeats a migration that a slow machine has made pass its deadline."""
+    host_id, command = get_host(sandbox_id), ["sandplane", "session", "migrate", sandbox_id]
+
+    def has_moved() -> bool:
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
+        return get_host(sandbox_id) != host_id
+
+    wait_until(f"{sandbox_id} has left {host_id}", has_moved)
+
+
 def count_vms(host_id: str) -> int:
     hosts = run_cli("fleet", "hosts")["hosts"]
     return int(next(host["vm_count"] for host in hosts if host["id"] == host_id))

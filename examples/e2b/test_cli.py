@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from cluster import TIMEOUT, run_cli
+from cluster import TIMEOUT, migrate_sandbox, run_cli
 
 
 def run_session(*arguments: str | Path, stdin: bytes = b"") -> tuple[int, bytes, bytes]:
@@ -30,6 +30,15 @@ class CliTest(unittest.TestCase):
         )
         exit_code, output, _ = run_session("shell", self.session_id, stdin=b"tty; exit 3\n")
         self.assertEqual((exit_code, b"/dev/pts/" in output), (3, True))
+
+    def test_exec_continues_through_a_migration(self) -> None:
+        command = ["sandplane", "session", "exec", "-i", self.session_id, "sh", "-c", "echo 1; cat"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            assert process.stdout
+            self.assertEqual(os.read(process.stdout.fileno(), 2), b"1\n")
+            migrate_sandbox(self.session_id)
+            output, _ = process.communicate(b"2\n", timeout=TIMEOUT)
+        self.assertEqual((process.returncode, output), (0, b"2\n"))
 
     def test_cp_copies_a_file_and_a_failure_keeps_the_target(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))

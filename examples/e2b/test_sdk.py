@@ -28,7 +28,7 @@ from e2b import (
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import TIMEOUT, wait_until
+from cluster import TIMEOUT, migrate_sandbox, wait_until
 from resume import read_line, run_command, start_script, write_project
 
 LONG_IDLE_TIMEOUT = 3600
@@ -229,6 +229,17 @@ class SdkTest(unittest.TestCase):
             files.write(f"single/{name}", name)
         for directory, expected in [("raw", names), ("single", names[:-1])]:
             self.assertCountEqual([entry.name for entry in files.list(directory)], expected)
+
+    def test_command_stream_continues_through_migrations(self) -> None:
+        script = "n=0; until [ -e stop ]; do echo $((n += 1)); sleep 0.01; done; echo total $n"
+        handle = self.sandbox.commands.run(script, background=True, timeout=TIMEOUT)
+        for _ in range(2):
+            migrate_sandbox(self.sandbox.sandbox_id)
+            self.sandbox.files.write("after the migration", "")
+        self.sandbox.files.write("stop", "")
+        *lines, last_line = handle.wait().stdout.splitlines()
+        self.assertEqual(lines, [str(number) for number in range(1, len(lines) + 1)])
+        self.assertEqual(last_line, f"total {len(lines)}")
 
     def test_commands_survive_a_restart_of_the_agent(self) -> None:
         commands = self.sandbox.commands

@@ -6,7 +6,7 @@ use axum::body::HttpBody;
 use futures::future::{self, Either};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{HeaderValue, header};
-use sandplane_guest_agent::{FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
+use sandplane_guest_agent::{CONNECT_PATH, FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
@@ -18,6 +18,7 @@ use sandplane_runtime::{Backoff, Body, Request, Response, TlsConnection};
 use crate::Adapter;
 use crate::confirmation::confirm_after_disconnect;
 use crate::error::E2bError;
+use crate::reattachment::RollbackCount;
 use crate::response_length::require_known_length;
 use crate::sandbox::{
     SandboxState, get_state, has_auto_resume, is_revivable, reject_rollback, require_live,
@@ -35,10 +36,19 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-enum Delivery {
+pub(crate) enum Delivery {
     Answered(Response),
     /// The host refused the binding with this message, so the guest did not receive the request.
     Refused(String),
+}
+
+/// Returns a fence that closes once `rollbacks` has seen a rollback after `session`.
+pub(crate) fn create_fence(
+    rollbacks: sandplane_client::RollbackWatch,
+    session: &Session,
+) -> ResponseFence {
+    let (epoch, rollback_count) = (session.epoch, session.rollback_count);
+    ResponseFence::new(move || rollbacks.has_rollback_after(epoch, rollback_count))
 }
 
 fn describe_failure(id: &SessionId, cause: impl std::fmt::Display) -> E2bError {
@@ -68,11 +78,16 @@ impl Adapter {
             body = self.buffer_small_body(body).await;
         }
         let send = async |body, is_resume_required| {
-            let (binding, fence) = self.find_binding(id, is_resume_required).await?;
+            let (binding, fence, rollback_count) =
+                self.find_binding(id, is_resume_required).await?;
             let request = Request::from_parts(parts.clone(), body);
-            let delivery = self.send_request(id, &binding, fence, path_prefix, request).await;
-            if let Ok(Delivery::Refused(_)) = delivery {
-                self.sessions.remove_session(id);
+            let mut delivery = self.send_request(id, &binding, fence, path_prefix, request).await;
+            match &mut delivery {
+                Ok(Delivery::Answered(response)) => {
+                    _ = response.extensions_mut().insert(rollback_count)
+                }
+                Ok(Delivery::Refused(_)) => self.sessions.remove_session(id),
+                Err(_) => {}
             }
             delivery
         };
@@ -82,6 +97,8 @@ impl Adapter {
             for attempt in 1..MAX_ATTEMPT_COUNT {
                 match send(bytes.clone().into(), attempt > 1).await? {
                     Delivery::Answered(response) => return Ok(response),
+                    // A migration has held the request, and its new binding is ready.
+                    Delivery::Refused(_) if attempt == 1 => {}
                     Delivery::Refused(_) => backoff.wait(&self.runtime).await,
                 }
             }
@@ -122,7 +139,7 @@ impl Adapter {
         &self,
         id: &SessionId,
         is_resume_required: bool,
-    ) -> Result<(Binding, ResponseFence), E2bError> {
+    ) -> Result<(Binding, ResponseFence, RollbackCount), E2bError> {
         let rollbacks = self.client.watch_rollbacks(id);
         let (mut session, mut is_cached) = self.find_recent_session(id).await?;
         if is_cached && !self.probe_binding(&session).await {
@@ -143,9 +160,10 @@ impl Adapter {
         if session.rollback_required && !session.resume_rolls_back {
             return Err(reject_rollback(&session));
         }
-        let Session { binding, epoch, rollback_count, .. } = require_live(session)?;
-        let fence = ResponseFence::new(move || rollbacks.has_rollback_after(epoch, rollback_count));
-        Ok((binding.ok_or_else(|| E2bError::Paused(id.clone()))?, fence))
+        let session = require_live(session)?;
+        let (fence, rollback_count) =
+            (create_fence(rollbacks, &session), RollbackCount(session.rollback_count));
+        Ok((session.binding.ok_or_else(|| E2bError::Paused(id.clone()))?, fence, rollback_count))
     }
 
     /// Returns whether a host serves the binding of `session`. The probe is activity.
@@ -159,7 +177,7 @@ impl Adapter {
         response.status() != http::StatusCode::CONFLICT && !response.status().is_server_error()
     }
 
-    async fn send_request(
+    pub(crate) async fn send_request(
         &self,
         id: &SessionId,
         binding: &Binding,
@@ -167,7 +185,7 @@ impl Adapter {
         path_prefix: &str,
         request: Request,
     ) -> Result<Delivery, E2bError> {
-        if path_prefix.is_empty() && request.uri().path() == "/process.Process/Connect" {
+        if path_prefix.is_empty() && request.uri().path() == CONNECT_PATH {
             self.confirmations.wait_for_binding(binding).await;
         }
         let upgrade = UpgradeRequest::from_request(&request);

@@ -21,6 +21,7 @@ use crate::forwarding::describe_response;
 use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
 use crate::javascript::is_javascript_sdk;
 use crate::lifecycle::parse_id;
+use crate::reattachment::is_command_stream;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
 use crate::signature::SignedRequest;
 
@@ -84,7 +85,7 @@ fn require_metadata_support(request: &mut Request) {
 
 impl Adapter {
     async fn serve_guest_request(
-        &self,
+        self: &Arc<Self>,
         id: &SessionId,
         port: u16,
         mut request: Request,
@@ -115,6 +116,9 @@ impl Adapter {
         }
         if port == AGENT_PORT {
             require_metadata_support(&mut request);
+        }
+        if port == AGENT_PORT && is_command_stream(&request) {
+            return self.forward_command_stream(id, request).await;
         }
         let path_prefix = if port == AGENT_PORT { String::new() } else { format!("/ports/{port}") };
         self.forward_request(id, &path_prefix, request).await

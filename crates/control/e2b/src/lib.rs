@@ -21,6 +21,7 @@ mod metrics;
 mod network;
 mod options;
 mod python;
+mod reattachment;
 mod response_length;
 mod sandbox;
 mod session_cache;

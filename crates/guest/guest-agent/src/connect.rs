@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::error::{AgentError, Code, reject_argument};
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 16 << 20;
-const STREAM_CONTENT_TYPE: &str = "application/connect+json";
+pub(crate) const STREAM_CONTENT_TYPE: &str = "application/connect+json";
 const FRAME_HEADER_BYTES: usize = 5;
 const END_OF_STREAM_FLAG: u8 = 2;
 
@@ -173,6 +173,11 @@ pub fn encode_input_keepalive() -> Vec<u8> {
 /// Returns `message` as a frame of a streaming call's request.
 pub fn encode_message_frame(message: &Value) -> Vec<u8> {
     encode_frame(0, message)
+}
+
+/// Returns `message`, which [`CommandEvents`](crate::CommandEvents) has read, as a frame.
+pub fn encode_response_frame(message: &Value) -> Vec<u8> {
+    encode_frame(if message.get("event").is_some() { 0 } else { END_OF_STREAM_FLAG }, message)
 }
 
 fn encode_frame(flags: u8, message: &Value) -> Vec<u8> {

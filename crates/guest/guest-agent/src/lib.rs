@@ -13,6 +13,7 @@
 )]
 
 mod account;
+mod command_events;
 mod connect;
 mod connection;
 mod early_response;
@@ -46,9 +47,10 @@ use parking_lot::Mutex;
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
+pub use crate::command_events::{CONNECT_PATH, CommandEvents, StreamCut};
 pub use crate::connect::{
-    FrameCounter, FrameReader, encode_input_keepalive, encode_message_frame, is_streaming_call,
-    refuse_stream,
+    FrameCounter, FrameReader, encode_input_keepalive, encode_message_frame, encode_response_frame,
+    is_streaming_call, refuse_stream,
 };
 use crate::connect::{MAX_MESSAGE_BYTES, Message};
 pub use crate::connection::AgentListener;
@@ -81,6 +83,11 @@ pub const CONFIRMATION_HEADER: HeaderName = HeaderName::from_static("sandplane-c
 /// On a `Connect`: the position in the command's output from which the stream repeats it, confirmed or
 /// not. On a command's stream: a value that repeats all output of that stream.
 pub const REPLAY_OFFSET_HEADER: HeaderName = HeaderName::from_static("sandplane-replay-offset");
+/// Makes each event of a command's stream carry its offset. In the response it identifies the start of
+/// the agent, because a restart can lose output and a reboot reuses pids.
+pub const EVENT_OFFSETS_HEADER: HeaderName = HeaderName::from_static("sandplane-event-offsets");
+/// The [`REPLAY_OFFSET_HEADER`] with which a new stream continues after the event that has this field.
+const OFFSET_FIELD: &str = "replayOffset";
 /// Set on a download without `Content-Length`: the size of the file at its start, if that is known.
 pub const FILE_SIZE_HEADER: HeaderName = HeaderName::from_static("sandplane-file-size");
 /// An upload's header `x-metadata-KEY` sets that key of the file's metadata.

@@ -9,7 +9,7 @@ use clap::Args;
 use http::Method;
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
 use sandplane_client::Client;
-use sandplane_guest_agent::{FrameReader, encode_message_frame};
+use sandplane_guest_agent::{CommandEvents, EVENT_OFFSETS_HEADER, encode_message_frame};
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::Runtime;
 use serde_json::{Value, json};
@@ -123,8 +123,9 @@ async fn run_bash(
         "pty": (input == Input::Terminal).then(describe_terminal),
     });
     let body = encode_message_frame(&request).into();
-    let body = agent.send_request(Method::POST, "/process.Process/Start", body).await?;
-    let mut events = FrameReader::from_response(body);
+    let request = http::Request::post("/process.Process/Start").header(EVENT_OFFSETS_HEADER, 1);
+    let (mut head, body) = agent.exchange(request.body(body)?).await?.into_parts();
+    let mut events = CommandEvents::new(body, head.headers.remove(EVENT_OFFSETS_HEADER));
     let process =
         Process { pid: read_event(&agent, &mut events).await?["start"]["pid"].take(), agent };
     let _raw_mode = (input == Input::Terminal && io::stdin().is_terminal())
@@ -146,17 +147,35 @@ async fn run_bash(
     result
 }
 
-async fn read_event(agent: &GuestAgent, events: &mut FrameReader) -> anyhow::Result<Value> {
+/// Reads the next message, on a new connection if a migration has cut the stream.
+async fn read_message(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow::Result<Value> {
+    loop {
+        let cut = match events.read_message().await {
+            Ok(message) => return Ok(message),
+            Err(cut) => cut,
+        };
+        let Some(request) = events.create_continuation_request() else { bail!(cut) };
+        if !agent.exchange(request).await.is_ok_and(|response| events.continue_with(response)) {
+            bail!(cut);
+        }
+    }
+}
+
+async fn read_event(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow::Result<Value> {
     let read = async {
-        let message = agent.runtime.timeout(EVENT_TIMEOUT, events.read_json()).await;
-        message.ok().context("the host is silent")??.context("the stream has ended")
+        let message = agent.runtime.timeout(EVENT_TIMEOUT, read_message(agent, events)).await;
+        message.ok().context("the host is silent")?
     };
     let mut message =
         read.await.context("lost the command, which may still run").context(OutcomeUnknown)?;
     if let Some(error) = message["error"]["message"].as_str() {
         bail!("{error}");
     }
-    Ok(message["event"].take())
+    message
+        .get_mut("event")
+        .map(Value::take)
+        .context("the stream has ended")
+        .context(OutcomeUnknown)
 }
 
 struct Process {
@@ -171,7 +190,7 @@ impl Process {
         self.agent.send_request(Method::POST, &path, body).await.map(drop)
     }
 
-    async fn print_output(&self, events: &mut FrameReader) -> anyhow::Result<()> {
+    async fn print_output(&self, events: &mut CommandEvents) -> anyhow::Result<()> {
         loop {
             let event = read_event(&self.agent, events).await?;
             let decode = |name| BASE64_STANDARD.decode(event["data"][name].as_str().unwrap_or(""));

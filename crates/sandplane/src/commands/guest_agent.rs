@@ -1,18 +1,28 @@
 //! Streaming calls to the agent of a session's Linux guest.
 
+use std::time::Duration;
+
 use anyhow::{Context, anyhow, bail};
+use axum::body::HttpBody;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use http::{Method, header};
+use http::{Method, StatusCode, header};
+use parking_lot::Mutex;
 use sandplane_client::Client;
 use sandplane_guest_agent::{FORWARDED_AUTHORIZATION, VERSION_HEADER};
 use sandplane_lifecycle::SessionId;
-use sandplane_protocol::api::{Binding, ResumeSession};
+use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
-use sandplane_runtime::{Body, Runtime};
+use sandplane_runtime::{Backoff, Body, Request, Response, Runtime};
 use serde_json::Value;
 
 use crate::OutcomeUnknown;
+
+/// Covers one chunk of a command's input.
+const MAX_REPEATED_BYTES: u64 = 128 << 10;
+const MAX_ATTEMPT_COUNT: usize = 12;
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub(super) struct UserArgument {
@@ -23,7 +33,9 @@ pub(super) struct UserArgument {
 
 pub(super) struct GuestAgent {
     pub(super) runtime: Runtime,
-    binding: Binding,
+    client: Client,
+    /// As of the latest binding.
+    session: Mutex<Session>,
     user: Option<String>,
 }
 
@@ -36,8 +48,7 @@ impl GuestAgent {
         user: Option<String>,
     ) -> anyhow::Result<Self> {
         let session = client.resume_session(id, &ResumeSession::default()).await?;
-        let binding = session.binding.with_context(|| format!("session {id} is not active"))?;
-        let agent = Self { runtime, binding, user };
+        let agent = Self { runtime, client: client.clone(), session: session.into(), user };
         let health = agent.send_request(Method::GET, "/health", Body::empty()).await.map(drop);
         health.with_context(|| format!("session {id} has no guest agent that answers"))?;
         Ok(agent)
@@ -50,24 +61,68 @@ impl GuestAgent {
         path: &str,
         body: Body,
     ) -> anyhow::Result<Body> {
-        let is_read_only = method == Method::GET;
-        let mut request = http::Request::builder()
-            .method(method)
-            .uri(format!("{}{path}", self.binding.url))
-            .header(header::AUTHORIZATION, self.binding.token.to_header_value());
+        let request = http::Request::builder().method(method).uri(path).body(body)?;
+        Ok(self.exchange(request).await?.into_body())
+    }
+
+    /// Returns whether the session still has a binding to the same guest, and uses that from now on.
+    async fn refresh_binding(&self) -> bool {
+        let id = self.session.lock().id.clone();
+        let Ok(latest) = self.client.get_session(&id).await else { return false };
+        let session = &mut *self.session.lock();
+        let is_same_guest =
+            latest.binding.is_some() && latest.rollback_count == session.rollback_count;
+        if is_same_guest && latest.epoch > session.epoch {
+            *session = latest;
+        }
+        is_same_guest
+    }
+
+    /// Sends `request` until a host admits it, if its body is short and its guest keeps running.
+    async fn deliver(&self, request: Request) -> anyhow::Result<Response> {
+        let (head, body) = request.into_parts();
+        let send = async |body| {
+            let binding =
+                self.session.lock().binding.clone().context("the session is not active")?;
+            let mut request = Request::from_parts(head.clone(), body);
+            *request.uri_mut() = format!("{}{}", binding.url, head.uri).parse()?;
+            request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+            Ok(self.runtime.send(request).await?)
+        };
+        if body.size_hint().upper().is_none_or(|length| length > MAX_REPEATED_BYTES) {
+            return send(body).await;
+        }
+        let data = read_body(body, usize::MAX).await?;
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let response: Response = send(data.clone().into()).await?;
+            let is_refused = response.status() == StatusCode::CONFLICT
+                && !response.headers().contains_key(VERSION_HEADER);
+            if !is_refused || !self.refresh_binding().await {
+                return Ok(response);
+            }
+            backoff.wait(&self.runtime).await;
+        }
+        send(data.into()).await
+    }
+
+    /// Returns a successful response to `request`, whose URI is a path.
+    pub(super) async fn exchange(&self, mut request: Request) -> anyhow::Result<Response> {
+        let is_read_only = request.method() == Method::GET;
         if let Some(user) = &self.user {
             let credentials = BASE64_STANDARD.encode(format!("{user}:"));
-            request = request.header(FORWARDED_AUTHORIZATION, format!("Basic {credentials}"));
+            request
+                .headers_mut()
+                .insert(FORWARDED_AUTHORIZATION, format!("Basic {credentials}").parse()?);
         }
         let mark_unknown = |error: anyhow::Error| match is_read_only {
             true => error,
             false => error.context(OutcomeUnknown),
         };
-        let result = self.runtime.send(request.body(body)?).await;
-        let (head, body) = result.map_err(|error| mark_unknown(error.into()))?.into_parts();
+        let (head, body) = self.deliver(request).await.map_err(mark_unknown)?.into_parts();
         let is_from_agent = head.headers.contains_key(VERSION_HEADER);
         if head.status.is_success() && is_from_agent {
-            return Ok(body);
+            return Ok(Response::from_parts(head, body));
         }
         let bytes = read_body(body, MAX_JSON_BYTES).await.unwrap_or_default();
         match serde_json::from_slice::<Value>(&bytes).unwrap_or_default()["message"].as_str() {

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt, stream};
 use http::{HeaderMap, Request, StatusCode};
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_client::ClientConfig;
+use sandplane_guest_agent::encode_response_frame;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Binding, CreateSession};
 use sandplane_protocol::json::read_body;
@@ -805,6 +806,49 @@ async fn command_stream_is_confirmed_only_after_a_disconnect_of_its_client() {
     }
     let name = tokio::time::timeout(WAIT_TIMEOUT, confirmed_names.recv()).await.unwrap();
     assert_eq!((name.unwrap().as_str(), confirmed_names.len()), ("disconnected", 0));
+}
+
+#[tokio::test]
+async fn cut_command_stream_continues_at_its_offset_unless_the_guest_agent_has_restarted() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let create_event = |event: Value| json!({ "event": event });
+    let [start, first, second] =
+        [json!({ "start": { "pid": 7 } }), json!({ "data": 1 }), json!({ "data": 2 })]
+            .map(create_event);
+    let encode = |events: &[(&Value, u64)]| {
+        let frames = events.iter().flat_map(|&(event, offset)| {
+            encode_response_frame(&json!({ "event": event["event"], "replayOffset": offset }))
+        });
+        Vec::from_iter(frames)
+    };
+    let expected = [&start, &first, &second, &json!({})].map(encode_response_frame).concat();
+    for (start_id, expected) in [("1", Some(expected)), ("2", None)] {
+        let mut prefix = encode(&[(&start, 0), (&first, 6), (&second, 12)]);
+        prefix.pop();
+        let suffix =
+            [encode(&[(&start, 6), (&second, 12)]), encode_response_frame(&json!({}))].concat();
+        let connect = async move |headers: HeaderMap| {
+            assert_eq!(headers["sandplane-replay-offset"], "6");
+            ([AGENT_HEADER, ("sandplane-event-offsets", start_id)], suffix)
+        };
+        let routes = Router::new()
+            .route(
+                "/process.Process/Start",
+                post(([AGENT_HEADER, ("sandplane-event-offsets", "1")], prefix)),
+            )
+            .route("/process.Process/Connect", post(connect));
+        adapter.mock_cluster(&sandbox, json!({}), |_| routes).await;
+        let request = Request::post("/process.Process/Start")
+            .header("content-type", "application/connect+json")
+            .header("e2b-sandbox-id", get_id(&sandbox).as_str())
+            .header("x-access-token", sandbox["envdAccessToken"].as_str().unwrap());
+        let response = adapter.router.clone().oneshot(request.body(Body::empty()).unwrap()).await;
+        assert_eq!(
+            read_body(response.unwrap().into_body(), MIB).await.ok().map(Vec::from),
+            expected
+        );
+    }
 }
 
 #[tokio::test]

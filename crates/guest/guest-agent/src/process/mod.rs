@@ -10,7 +10,8 @@ mod signals;
 mod spawn;
 mod table;
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -18,7 +19,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use futures::stream;
+use futures::{TryStreamExt, stream};
 use http::{HeaderMap, StatusCode};
 use rustix::process::Signal;
 use serde::Deserialize;
@@ -34,12 +35,14 @@ use crate::account::Account;
 use crate::connect::{FrameReader, Message, encode_stream};
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::discard_body;
-use crate::{Agent, CONFIRMATION_HEADER, REPLAY_OFFSET_HEADER};
+use crate::{Agent, CONFIRMATION_HEADER, EVENT_OFFSETS_HEADER, OFFSET_FIELD, REPLAY_OFFSET_HEADER};
+
+static AGENT_START_ID: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
 
 pub(crate) fn create_router() -> Router<Arc<Agent>> {
     Router::new()
         .route("/process.Process/Start", post(start_process))
-        .route("/process.Process/Connect", post(connect_process))
+        .route(crate::CONNECT_PATH, post(connect_process))
         .route("/process.Process/List", post(list_processes))
         .route("/process.Process/SendInput", post(send_input))
         .route("/process.Process/StreamInput", post(stream_input))
@@ -60,15 +63,21 @@ async fn start_process(
         let record = Record::new(request, parse_timeout(&headers)?);
         agent.processes.start_process(record, account?, &agent.environment.read_all_variables()?)
     };
-    encode_output(start.await)
+    encode_output(start.await, &headers)
 }
 
-fn encode_output(stream: Result<OutputStream, AgentError>) -> Response {
+fn encode_output(stream: Result<OutputStream, AgentError>, headers: &HeaderMap) -> Response {
     let id = stream.as_ref().ok().and_then(|it| it.confirmation_id);
     let path = id.map(|id| format!("/streams/{id}/confirm"));
     let offset = stream.as_ref().ok().map(|stream| [(REPLAY_OFFSET_HEADER, stream.replay_offset)]);
-    let response = encode_stream(stream.map(|it| it.events));
-    (path.map(|path| [(CONFIRMATION_HEADER, path)]), offset, response).into_response()
+    let has_offsets = headers.contains_key(EVENT_OFFSETS_HEADER);
+    let select_fields = move |mut event: Value| {
+        event.as_object_mut().filter(|_| !has_offsets).map(|fields| fields.remove(OFFSET_FIELD));
+        event
+    };
+    let response = encode_stream(stream.map(|it| it.events.map_ok(select_fields)));
+    let start_id = has_offsets.then(|| [(EVENT_OFFSETS_HEADER, *AGENT_START_ID)]);
+    (path.map(|path| [(CONFIRMATION_HEADER, path)]), offset, start_id, response).into_response()
 }
 
 #[derive(Deserialize)]
@@ -111,7 +120,7 @@ async fn connect_process(
         let replay_offset = parse_number(&headers, REPLAY_OFFSET_HEADER.as_str())?;
         agent.processes.connect_process(&request.process, replay_offset)
     };
-    encode_output(connect.await)
+    encode_output(connect.await, &headers)
 }
 
 async fn list_processes(State(agent): State<Arc<Agent>>, _: Message<Value>) -> Json<Value> {

@@ -39,6 +39,11 @@ const GAP_MESSAGE: &str = "sandplane: output was discarded, because no client re
 
 type Event = Result<Value, AgentError>;
 
+fn add_offset(mut event: Value, file_offset: u64) -> Value {
+    event[crate::OFFSET_FIELD] = (file_offset - HEADER_BYTES).into();
+    event
+}
+
 struct Cursor {
     offset: u64,
     has_gap: bool,
@@ -252,7 +257,8 @@ impl Output {
             }
             stream::unfold(reader, async |it| Some((it.read_event().await?, it)))
         });
-        let events = stream::iter([Ok(messages::create_start_event(pid))]).chain(events.flatten());
+        let events = stream::iter([Ok(add_offset(messages::create_start_event(pid), offset))])
+            .chain(events.flatten());
         OutputStream {
             confirmation_id: has_input.then_some(id),
             replay_offset: offset - HEADER_BYTES,
@@ -293,13 +299,14 @@ impl Reader {
         let is_idle =
             timeout(KEEPALIVE_INTERVAL, changes.wait_for(|it| it.has_event(*id))).await.is_err();
         output.update_state(|state| {
-            let event = if is_idle {
+            let mut event = if is_idle {
                 Some(Ok(messages::create_keepalive_event()))
             } else {
                 state.read_event(*id, output.gap_source)
             };
             if let Some(cursor) = state.cursors.get_mut(id) {
                 cursor.record_event();
+                event = event.map(|event| event.map(|event| add_offset(event, cursor.offset)));
             }
             event
         })

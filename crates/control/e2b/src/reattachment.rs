@@ -1,0 +1,117 @@
+//! Continuing a command's stream after its connection to the guest has ended, as in a migration.
+//!
+//! The agent names the position of each event, so the client gets every byte once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream;
+use http::HeaderValue;
+use sandplane_guest_agent::{
+    CONNECT_PATH, CommandEvents, EVENT_OFFSETS_HEADER, StreamCut, encode_response_frame,
+    is_streaming_call,
+};
+use sandplane_lifecycle::SessionId;
+use sandplane_runtime::{Backoff, Body, ConnectionFailure, Request, Response};
+use serde_json::Value;
+
+use crate::Adapter;
+use crate::error::E2bError;
+use crate::forwarding::{Delivery, create_fence};
+
+const START_PATH: &str = "/process.Process/Start";
+/// Covers the longest freeze of a migration, and a restart of the host agent.
+const REATTACH_TIMEOUT: Duration = Duration::from_secs(20);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The session's rollback count when its guest answered. It is an extension of the response.
+#[derive(Clone, Copy)]
+pub(crate) struct RollbackCount(pub(crate) u64);
+
+struct CommandStream {
+    adapter: Arc<Adapter>,
+    id: SessionId,
+    rollback_count: u64,
+    failure: ConnectionFailure,
+    events: CommandEvents,
+}
+
+pub(crate) fn is_command_stream(request: &Request) -> bool {
+    [START_PATH, CONNECT_PATH].contains(&request.uri().path())
+        && is_streaming_call(request.headers())
+}
+
+impl Adapter {
+    pub(crate) async fn forward_command_stream(
+        self: &Arc<Self>,
+        id: &SessionId,
+        mut request: Request,
+    ) -> Result<Response, E2bError> {
+        request.headers_mut().insert(EVENT_OFFSETS_HEADER, HeaderValue::from(1));
+        let failure = request.extensions().get().cloned().unwrap_or_default();
+        let mut response = self.forward_request(id, "", request).await?;
+        // The agent of an earlier template names no offsets.
+        let agent_start_id = response.headers_mut().remove(EVENT_OFFSETS_HEADER);
+        let Some((agent_start_id, &RollbackCount(rollback_count))) =
+            agent_start_id.zip(response.extensions().get())
+        else {
+            return Ok(response);
+        };
+        Ok(response.map(|body| {
+            let stream = CommandStream {
+                adapter: self.clone(),
+                id: id.clone(),
+                rollback_count,
+                failure,
+                events: CommandEvents::new(body, Some(agent_start_id)),
+            };
+            Body::from_stream(stream::try_unfold(Some(stream), async |stream| {
+                let Some(mut stream) = stream else { return Ok::<_, StreamCut>(None) };
+                let message = stream.read_message().await?;
+                let has_ended = message.get("event").is_none();
+
+                Ok(Some((encode_response_frame(&message), (!has_ended).then_some(stream))))
+            }))
+        }))
+    }
+}
+
+impl CommandStream {
+    async fn read_message(&mut self) -> Result<Value, StreamCut> {
+        let runtime = self.adapter.runtime.clone();
+        loop {
+            match self.events.read_message().await {
+                Err(_)
+                    if runtime.timeout(REATTACH_TIMEOUT, self.reattach()).await == Ok(Some(())) => {
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Continues the stream, unless the guest or its agent has stopped. It resumes no sandbox.
+    async fn reattach(&mut self) -> Option<()> {
+        let (adapter, id) = (&self.adapter, &self.id);
+        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            let mut request = self.events.create_continuation_request()?;
+            request.extensions_mut().insert(self.failure.clone());
+            let rollbacks = adapter.client.watch_rollbacks(id);
+            let session = adapter.find_session(id).await.ok()?;
+            let binding = session
+                .binding
+                .as_ref()
+                .filter(|_| session.rollback_count == self.rollback_count)?;
+            match adapter
+                .send_request(id, binding, create_fence(rollbacks, &session), "", request)
+                .await
+            {
+                Ok(Delivery::Answered(response)) => {
+                    return self.events.continue_with(response).then_some(());
+                }
+                Ok(Delivery::Refused(_)) | Err(_) => backoff.wait(&adapter.runtime).await,
+            }
+        }
+    }
+}
