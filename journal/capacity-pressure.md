@@ -26,6 +26,20 @@ Only the chosen design was built; the others were rejected by reading.
 - A new request does not queue behind older ones; it takes a free slot if there is one. The reserve makes that harmless in a large fleet, and
   in a small one the window is 50 ms.
 
+## A third of the hosts lost
+
+Simulated: the fleet of `coordinator-faults` at its reduced size (32 hosts, 1,600 VMs), with 11 hosts losing power for good, and 2.8 returns a second
+for 240 s. The table has the cold resumes of sessions that were not on those hosts.
+
+| Build | Seeds | Missed | p90 | p99 |
+|---|---|---|---|---|
+| No early eviction | 0 | 60 of 567 | Missed | Missed |
+| Early eviction, while evictions read their pages back | 0 | 0 of 555 | 29 s | 54 s |
+| Early eviction, with pins instead of read-backs | 0, 1, 2 | 0 of 1,582 | 0.22 s | 0.27 to 0.34 s |
+
+The reserve works only while an eviction is faster than the returns that use it up. With read-backs, 899 evictions were in progress at once and 481
+requests queued; with pins, at most 89 and 8. Pins without early eviction were not run. An early eviction uploads at the priority of an idle one, which may be too low on a congested store.
+
 ## Tests
 
 Half of the `swarm` seeds with more than two sessions for each host and no forks have fewer slots than sessions. Of 500 seeds, 28 evicted early and 61
