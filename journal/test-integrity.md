@@ -33,7 +33,7 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | Three tests of an idle timeout wait for the archive | A documented loss of the last update, which one test asserts |
 | The leader no longer adds the tombstones that 9804ebf omitted, and that test is gone | The mechanism is gone. Ported to the importer, the test finds the session `snapshot_corrupt` instead of `deleted`; no data is served. |
 | The simulated operator abandons a timeline if `open` misses a snapshot and any manifest was ever damaged | Too broad: it hides a wrong refusal in those seeds. Other seeds and the directed tests still fail for one. |
-| A recovery in `swarm` has no copied bucket if a majority of replicas can use the wrong store | That combination left the sweep, because the monitor knows only one true store. Its scripted test moves all nodes together, so **no test recovers in a copy while the hosts keep the original**. |
+| A recovery in `swarm` has no copied bucket if a majority of replicas can use the wrong store | That combination left the sweep, because the monitor knows only one true store. Its scripted test moves all nodes together. The case `recovery_in_copy_records_foreign_upload` leaves the hosts on the original, without further faults. |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
 
 ### As strict, or the mechanism is gone
