@@ -3,7 +3,7 @@
 
 Steps: take a backup and build the template "base", as steps 1 and 5 of the changelog's upgrade do. Restore the backup
 as docs/operations.md says. Create a session from "base", and build another image under that name.
-Expected: the create gives 201, and the build is refused (api.md: a template's name always denotes one image).
+Expected: the create gives 201, and that session keeps the first image (catalog.md: a rebuild changes only new sessions).
 With --control the backup follows the build.
 """
 
@@ -28,9 +28,9 @@ def check_restore():
     status = cluster.call_api("POST", "sessions", {"id": "work", "template": "base"}).status
     check_equal(status, 201, "the create from the template")
     image_path.write_bytes(b"other")
-    result = cluster.run_cli("template", "build", "base", "--disk-image", image_path, *cluster.store_arguments)
-    check_equal(result.returncode, 1, "the exit code of a build under the same name")
-    return f"the create gave {status}, and the second build exited with {result.returncode}"
+    cluster.build_template("base", "--disk-image", image_path)
+    cluster.evict_session("work")
+    check_equal(cluster.read_disk("work", 5).body, b"first", "the session's disk after the rebuild")
 
 
 run_case(check_restore)
