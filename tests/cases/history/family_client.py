@@ -43,6 +43,8 @@ class Session:
     is_saved: bool = False
     may_rewind: bool = False
     is_lender: bool = False
+    rollback_count: int = 0
+    has_consented: bool = False
 
     def mark_saved(self) -> None:
         self.versions, self.is_saved = self.versions[-1:], True
@@ -98,6 +100,7 @@ class FamilyClient:
         self.deleted_sessions: list[str] = []
         self.deleted_snapshots: list[str] = []
         self.name_count = 0
+        self.rolls_back_automatically, self.builds_templates = False, True
 
     def create_name(self) -> str:
         self.name_count += 1
@@ -145,11 +148,27 @@ class FamilyClient:
                     self.record.report_violation("needless_consent", session.id, state)
                 # A consent gives up nothing while the VM's host is present.
                 session.may_rewind |= has_crashed or refusal_count <= 3
+                session.has_consented = True
                 self.record.write_event("consent", session=session.id, may_rewind=session.may_rewind)
                 self.call_api("POST", f"{path}/resume", {"allow_rollback": True, "epoch": state["epoch"]})
             time.sleep(0.5)
         self.record.report_violation("not_settled", session.id, response)
         raise SessionLostError
+
+    def check_rollback_count(self, session: Session, state: dict[str, Any], reads: list[Response]) -> None:
+        """Allow session to rewind if its policy has rolled it back after a fault."""
+        count = state["rollback_count"]
+        header_counts = {read.headers.get("Sandplane-Rollback-Count") for read in reads}
+        if count < session.rollback_count or header_counts != {str(count)}:
+            detail = f"earlier={session.rollback_count} session={count} headers={header_counts}"
+            self.record.report_violation("wrong_rollback_count", session.id, detail)
+        if count > session.rollback_count and not session.has_consented:
+            self.record.write_event("automatic_rollback", session=session.id)
+            if not self.rolls_back_automatically or max([0, *self.record.crashed_at.values()]) < session.verified_at:
+                self.record.report_violation("unrequested_rollback", session.id, state)
+            session.may_rewind = True
+        session.may_rewind &= count > session.rollback_count
+        session.rollback_count, session.has_consented = count, False
 
     def verify_session(self, session: Session) -> dict[str, Any]:
         """Resume session, compare all of its bytes, and return its state."""
@@ -163,6 +182,7 @@ class FamilyClient:
                 self.record.report_violation("unreadable", session.id, reads)
                 raise SessionLostError
             time.sleep(0.3)
+        self.check_rollback_count(session, state, reads)
         actual = self.record.decode_device(reads[0].body) + self.record.decode_device(reads[1].body)
         latest = session.versions[-1]
         self.record.write_event("read", session=session.id, host=state["host"], is_latest=actual == latest)
@@ -240,6 +260,8 @@ class FamilyClient:
 
     def create_session(self, contents: Contents, **fields: Any) -> Session:
         session = Session(self.create_name(), [contents])
+        if self.rolls_back_automatically:
+            fields["rollback_policy"] = "automatic"
         response = self.call_api("POST", "sessions", {"id": session.id, **fields})
         if response.status not in (200, 201):
             self.record.report_violation("source_lost", str(fields), response)
@@ -278,7 +300,7 @@ class FamilyClient:
         session = self.random.choice(list(self.sessions.values())) if self.sessions else None
         snapshot = self.random.choice(list(self.snapshots)) if self.snapshots else None
         has_room = len(self.sessions) < MAX_SESSIONS
-        steps: list[tuple[float, Callable[[], object]]] = [(0.3, self.replace_template)]
+        steps: list[tuple[float, Callable[[], object]]] = [(0.3 * self.builds_templates, self.replace_template)]
         if has_room:
             steps.append((0.2, lambda: self.create_session(EMPTY, memory_bytes=DEVICE_BYTES, disk_bytes=DEVICE_BYTES)))
         if has_room and (template := self.template):

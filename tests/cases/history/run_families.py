@@ -12,6 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from family_client import FamilyClient, Record
+from tenant_client import QuotaClient, add_tenant
 
 from harness import Cluster, Proxy, check_equal, check_that, map_concurrently, run_case, start_task, wait_until
 from harness.cluster import Node
@@ -32,9 +33,12 @@ class Faults:
         self.proxies = [Proxy(node.port) for node in cluster.coordinators]
         for host in cluster.hosts.values():
             host.stop_process()
+            host.arguments += ["--zone", f"zone-of-{host.name}"]
             host.set_flag("--coordinators", ",".join(proxy.url for proxy in self.proxies))
         self.supervisor = HostSupervisor(cluster, 3600)
         self.replica_count, self.store_count = 3, 1
+        self.runtime_directory = cluster.directory / "run"
+        self.runtime_directory.mkdir()
 
     def _sleep(self, max_seconds: float) -> None:
         time.sleep(self.random.uniform(0, max_seconds))
@@ -249,6 +253,64 @@ class Faults:
         self._sleep(3)
         leader.start_process()
 
+    def _restart_with_proofs(self) -> None:
+        for node in self.cluster.coordinators:
+            if "--runtime-dir" not in node.arguments:
+                directory = self.runtime_directory / node.name
+                directory.mkdir()
+                node.arguments += ["--runtime-dir", directory]
+                restart_replica(node)
+
+    def restart_replica_beside_outage(self) -> None:
+        self._restart_with_proofs()
+        absent, restarted, _ = self.random.sample(self.cluster.coordinators, 3)
+        absent.stop_process()
+        self._sleep(3)
+        restarted.stop_process(signal.SIGTERM)
+        restarted.start_process()
+        if not restarted.wait_until_ready(30):
+            self.record.report_violation("clean_restart_lost_quorum", restarted.name, absent.name)
+        self._sleep(3)
+        absent.start_process()
+
+    def revert_disk_after_clean_shutdown(self) -> None:
+        """The reverted replica forgets commands that only it and a replica that then fails have acknowledged."""
+        self._restart_with_proofs()
+        lagging, reverted, failing = self.random.sample(self.cluster.coordinators, 3)
+        reverted.stop_process(signal.SIGTERM)
+        shutil.copytree(reverted.data_directory, f"{reverted.data_directory}.copy")
+        reverted.start_process()
+        self.wait_until_calm()
+        lagging.process.send_signal(signal.SIGSTOP)
+        time.sleep(5)
+        reverted.stop_process(signal.SIGTERM)
+        failing.stop_process()
+        shutil.rmtree(reverted.data_directory)
+        shutil.move(f"{reverted.data_directory}.copy", reverted.data_directory)
+        reverted.start_process()
+        lagging.process.send_signal(signal.SIGCONT)
+        if reverted.wait_until_ready(5):
+            self.record.report_violation("reverted_replica_ready", reverted.name, failing.name)
+        failing.start_process()
+
+    def pause_agent_past_lease(self) -> None:
+        host = self._choose_host()
+        self.record.crashed_at[host.name] = float("inf")
+        host.process.send_signal(signal.SIGSTOP)
+        time.sleep(self.random.uniform(15, 35))
+        host.process.send_signal(signal.SIGCONT)
+
+    def lose_zone(self) -> None:
+        host = self._choose_host()
+        self.record.crashed_at[host.name] = float("inf")
+        self.supervisor.excluded.add(host.name)
+        host.crash_host()
+        path = f"zones/zone-of-{host.name}/confirm-lost"
+        if not wait_until(lambda: self.cluster.call_api("POST", path, {}).status == 200, 60, 0.5):
+            self.record.report_violation("zone_not_confirmed", host.name, self.cluster.call_api("POST", path, {}))
+        self._sleep(8)
+        self.supervisor.excluded.clear()
+
     def pause_replica(self) -> None:
         node = self.random.choice(self.cluster.coordinators)
         node.process.send_signal(signal.SIGSTOP)
@@ -314,6 +376,8 @@ PROFILES = {
     "collection": "kill_leader pause_replica erase_cache crash_host slow_store drain_host",
     "pins": "pause_agent restart_agent kill_leader slow_store drain_host",
     "caches": "pause_agent erase_cache damage_cache crash_host slow_store drain_host",
+    "rollbacks": "pause_agent_past_lease lose_zone crash_host restart_agent kill_leader slow_store drain_host",
+    "restarts": "restart_replica_beside_outage revert_disk_after_clean_shutdown kill_leader",
 }
 
 
@@ -336,13 +400,18 @@ def inject_faults(faults: Faults, record: Record, names: list[str], seconds: flo
             print(f"{time.strftime('%T')} {name} took {now - start_time:.0f} s; {record.counts['read']} reads so far")
 
 
-def check_collection(cluster: Cluster, clients: list[FamilyClient]) -> None:
-    """Delete everything, and expect that no pack remains."""
-    call_api = clients[0].call_api
+def delete_all(client: FamilyClient) -> None:
+    call_api = client.call_api
     for snapshot in call_api("GET", "snapshots?limit=1000").json["snapshots"]:
         call_api("DELETE", f"snapshots/{snapshot['name']}")
     sessions = call_api("GET", "sessions?limit=1000").json["sessions"]
     map_concurrently(lambda session: call_api("DELETE", f"sessions/{session['id']}"), sessions)
+
+
+def check_collection(cluster: Cluster, clients: list[FamilyClient]) -> None:
+    """Delete everything, and expect that no pack remains."""
+    for client in clients:
+        delete_all(client)
     wait_until(lambda: not [it for it in cluster.list_objects(".pack") if "templates" not in it.name], 60, 1)
     check_equal([it.name for it in cluster.list_objects(".pack") if "templates" not in it.name], [], "leaked packs")
 
@@ -352,13 +421,22 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
     faults.wait_until_calm()
     record.damages_packs = options.damage_packs
     clients = [FamilyClient(record, f"f{index}", f"{options.seed}-{index}", index % 4 == 3) for index in range(8)]
+    for client in clients[::2]:
+        client.rolls_back_automatically = options.automatic_rollbacks
+    operator, quota_clients = FamilyClient(record, "operator", "", False), []
+    if options.tenants:
+        quota_clients.append(QuotaClient(record, operator))
+        # These tenants use the names of the first client, which stays in the default tenant.
+        for index, client in enumerate(clients[4:]):
+            client.cluster = add_tenant(operator, f"t{index}", {})
+            client.name, client.builds_templates = clients[0].name, False
     stop_event = threading.Event()
 
-    def run_steps(client: FamilyClient) -> None:
+    def run_steps(client: FamilyClient | QuotaClient) -> None:
         while not stop_event.wait(0.05):
             client.run_step()
 
-    tasks = [start_task(run_steps, client) for client in clients]
+    tasks = [start_task(run_steps, client) for client in clients + quota_clients]
     inject_faults(faults, record, PROFILES.get(options.faults, options.faults).split(), options.seconds)
     stop_event.set()
     errors = [task.result() for task in tasks] + map_concurrently(FamilyClient.audit_sessions, clients)
@@ -376,13 +454,19 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
     result = cluster.verify_fleet()
     check_that(result.returncode == 0, "fleet verify", result.stdout + result.stderr)
     record.counts["store_deletes"] = cluster.call_store_admin("GET", "counters").json["delete_requests"]
-    check_collection(cluster, clients)
+    for client in quota_clients:
+        operator.cluster = client.view
+    check_collection(cluster, [*clients, operator])
     check_equal([it.name for it in cluster.directory.glob("*.log") if "panicked" in it.read_text()], [], "panics")
 
 
 def check_families(options: argparse.Namespace) -> str:
     options.output_directory.mkdir()
-    cluster = Cluster(3, f"{COORDINATOR_FLAGS} --deleted-retention 10s", f"{HOST_FLAGS} {options.host_flags}")
+    cluster = Cluster(
+        3,
+        f"{COORDINATOR_FLAGS} --deleted-retention 10s {options.coordinator_flags}",
+        f"{HOST_FLAGS} {options.host_flags}",
+    )
     record = Record(cluster, options.output_directory / "record.jsonl")
     try:
         run_clients(cluster, record, options)
@@ -397,6 +481,9 @@ parser.add_argument("seconds", type=float)
 parser.add_argument("--seed", type=int, default=0)
 parser.add_argument("--faults", default="replay", help=f"one of {list(PROFILES)}, or names of faults")
 parser.add_argument("--damage-packs", action="store_true", help="damage the packs that a VM holds, and evict it")
+parser.add_argument("--automatic-rollbacks", action="store_true", help="half of the clients use that policy")
+parser.add_argument("--tenants", action="store_true", help="half of the clients are tenants with the same names")
+parser.add_argument("--coordinator-flags", default="")
 parser.add_argument("--host-flags", default="")
 parser.add_argument("--output-directory", type=Path, required=True)
 arguments = parser.parse_args()
