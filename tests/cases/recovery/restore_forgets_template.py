@@ -3,7 +3,7 @@
 
 Steps: take a backup and build the template "base", as steps 1 and 5 of the changelog's upgrade do. Restore the backup
 as docs/operations.md says. Create a session from "base", and build another image under that name.
-Expected: the create gives 201, and that session keeps the first image (catalog.md: a rebuild changes only new sessions).
+Expected: the create gives 201, and the session keeps the first image (catalog.md: a rebuild changes only new sessions).
 With --control the backup follows the build.
 """
 
