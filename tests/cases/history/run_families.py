@@ -23,6 +23,10 @@ COORDINATOR_FLAGS = "--suspect-timeout 5s --lease-duration 15s --host-lost-timeo
 HOST_FLAGS = "--eviction-grace-period 100ms --max-unsaved-age 4s --store-spare-connections 2"
 
 
+def get_runtime_directory(cluster: Cluster) -> Path:
+    return Path("/dev/shm") / cluster.directory.name
+
+
 class Faults:
     """Each public method injects one fault, and undoes it."""
 
@@ -37,8 +41,6 @@ class Faults:
             host.set_flag("--coordinators", ",".join(proxy.url for proxy in self.proxies))
         self.supervisor = HostSupervisor(cluster, 3600)
         self.replica_count, self.store_count = 3, 1
-        self.runtime_directory = cluster.directory / "run"
-        self.runtime_directory.mkdir()
 
     def _sleep(self, max_seconds: float) -> None:
         time.sleep(self.random.uniform(0, max_seconds))
@@ -256,8 +258,8 @@ class Faults:
     def _restart_with_proofs(self) -> None:
         for node in self.cluster.coordinators:
             if "--runtime-dir" not in node.arguments:
-                directory = self.runtime_directory / node.name
-                directory.mkdir()
+                directory = get_runtime_directory(self.cluster) / node.name
+                directory.mkdir(parents=True)
                 node.arguments += ["--runtime-dir", directory]
                 restart_replica(node)
 
@@ -471,6 +473,7 @@ def check_families(options: argparse.Namespace) -> str:
     try:
         run_clients(cluster, record, options)
     finally:
+        shutil.rmtree(get_runtime_directory(cluster), ignore_errors=True)
         for path in cluster.directory.glob("*.log"):
             shutil.copy(path, options.output_directory)
     return str(dict(record.counts))
