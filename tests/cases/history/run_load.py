@@ -131,6 +131,8 @@ PROFILES = {
         AGENT_FAULTS,
         ["drain"],
     ],
+    "migrations": [["migrate_sessions"], ["migrate_sessions"], HOST_FAULTS, CLUSTER_FAULTS, ["drain"]],
+    "migration_hosts": [["migrate_sessions"]] * 3 + [PROCESS_FAULTS + LINK_FAULTS] * 2,
     "restores": [["restore_backup"], ["drain"]],
     "restores_mixed": [["restore_backup"], AGENT_FAULTS + LINK_FAULTS + ["kill_vm"], ["drain"]],
     "disk_errors": [DEVICE_FAULTS, AGENT_FAULTS, ["drain"]],
@@ -997,10 +999,23 @@ class Injector:
                 kind="fault", fault="crash_host", cause=kind, node=name, start=start, end=time.monotonic()
             )
 
+    def migrate_sessions(self):
+        """Migrate active sessions for 3 s. No fault is recorded, because a migration excuses no loss."""
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            node = self.rng.choice(self.cluster.coordinators)
+            sessions = self.cluster.call_api("GET", "sessions?state=active", None, 2, node).json.get("sessions")
+            if sessions:
+                session = self.rng.choice(sessions)
+                body = {"epoch": session["epoch"], "host": self.rng.choice([None, *self.cluster.hosts])}
+                response = self.cluster.call_api("POST", f"sessions/{session['id']}/migrate", body, 5, node)
+                self.record_attempt("migrate", response.status == 200 and response.json["host"] != session["host"])
+            time.sleep(0.1)
+
     def inject_unlocked_fault(self, kind, host):
         """Inject a fault that can overlap any other. Return False if kind is not such a fault."""
         cluster, fault = self.cluster, dict(fault=kind, node="store", start=time.monotonic())
-        if kind in ("partition_hosts", "restore_backup", *DEVICE_FAULTS):
+        if kind in ("partition_hosts", "restore_backup", "migrate_sessions", *DEVICE_FAULTS):
             self.inject_device_fault(kind) if kind in DEVICE_FAULTS else getattr(self, kind)()
             return True
         if kind in ("damage_object", "damage_template"):
