@@ -57,10 +57,13 @@ class Record:
         self.cluster, self.file, self.lock = cluster, open(path, "w", buffering=1), threading.Lock()  # noqa: SIM115
         self.counts: collections.Counter[str] = collections.Counter()
         self.former_replicas: list[Node] = []
-        self.is_calm, self.damages_packs = True, False
+        self.is_calm, self.damages_packs, self.has_migrations = True, False, False
         self.crashed_at: dict[str, float] = {}  # By host: the end of its latest loss of all VMs.
         self.witness_lost_at = 0.0  # The end of the latest fault after which any session may need consent.
         self.slot_seeds = {bytes(SLOT_BYTES)[:16]: 0}
+
+    def get_last_crash_time(self) -> float:
+        return max(self.crashed_at.values(), default=0)
 
     def write_event(self, kind: str, **fields: Any) -> None:
         with self.lock:
@@ -136,6 +139,7 @@ class FamilyClient:
                 return response.json
             state = self.call_api("GET", path).json
             has_crashed = self.record.crashed_at.get(session.host, 0) > session.verified_at or not session.host
+            has_crashed |= self.record.has_migrations and self.record.get_last_crash_time() > session.verified_at
             refusal_count = refusal_count + 1 if self.record.is_calm else 0
             if response.status in (404, 410) and (response.status == 404 or refusal_count > 3):
                 if session.is_saved or not has_crashed or response.status == 404:
@@ -164,7 +168,7 @@ class FamilyClient:
             self.record.report_violation("wrong_rollback_count", session.id, detail)
         if count > session.rollback_count and not session.has_consented:
             self.record.write_event("automatic_rollback", session=session.id)
-            if not self.rolls_back_automatically or max([0, *self.record.crashed_at.values()]) < session.verified_at:
+            if not self.rolls_back_automatically or self.record.get_last_crash_time() < session.verified_at:
                 self.record.report_violation("unrequested_rollback", session.id, state)
             session.may_rewind = True
         session.may_rewind &= count > session.rollback_count

@@ -402,6 +402,18 @@ def inject_faults(faults: Faults, record: Record, names: list[str], seconds: flo
             print(f"{time.strftime('%T')} {name} took {now - start_time:.0f} s; {record.counts['read']} reads so far")
 
 
+def migrate_sessions(record: Record, stop_event: threading.Event) -> None:
+    cluster = record.cluster
+    while not stop_event.wait(0.1):
+        node = random.choice(cluster.coordinators)
+        if sessions := cluster.call_api("GET", "sessions?state=active", None, 2, node).json.get("sessions"):
+            session = random.choice(sessions)
+            response = cluster.call_api(
+                "POST", f"sessions/{session['id']}/migrate", {"epoch": session["epoch"]}, 3, node
+            )
+            record.write_event(f"migrate_{response.status}", session=session["id"], reply=response.body[:200].decode())
+
+
 def delete_all(client: FamilyClient) -> None:
     call_api = client.call_api
     for snapshot in call_api("GET", "snapshots?limit=1000").json["snapshots"]:
@@ -439,6 +451,8 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
             client.run_step()
 
     tasks = [start_task(run_steps, client) for client in clients + quota_clients]
+    record.has_migrations = options.migrations > 0
+    tasks += [start_task(migrate_sessions, record, stop_event) for _ in range(options.migrations)]
     inject_faults(faults, record, PROFILES.get(options.faults, options.faults).split(), options.seconds)
     stop_event.set()
     errors = [task.result() for task in tasks] + map_concurrently(FamilyClient.audit_sessions, clients)
@@ -486,6 +500,7 @@ parser.add_argument("--faults", default="replay", help=f"one of {list(PROFILES)}
 parser.add_argument("--damage-packs", action="store_true", help="damage the packs that a VM holds, and evict it")
 parser.add_argument("--automatic-rollbacks", action="store_true", help="half of the clients use that policy")
 parser.add_argument("--tenants", action="store_true", help="half of the clients are tenants with the same names")
+parser.add_argument("--migrations", type=int, default=0, help="number of concurrent migrations of random sessions")
 parser.add_argument("--coordinator-flags", default="")
 parser.add_argument("--host-flags", default="")
 parser.add_argument("--output-directory", type=Path, required=True)

@@ -133,6 +133,7 @@ PROFILES = {
     ],
     "migrations": [["migrate_sessions"], ["migrate_sessions"], HOST_FAULTS, CLUSTER_FAULTS, ["drain"]],
     "migration_hosts": [["migrate_sessions"]] * 3 + [PROCESS_FAULTS + LINK_FAULTS] * 2,
+    "damage_migrations": [DAMAGE_FAULTS, DAMAGE_FAULTS, ["migrate_sessions"], ["migrate_sessions"], ["drain"]],
     "restores": [["restore_backup"], ["drain"]],
     "restores_mixed": [["restore_backup"], AGENT_FAULTS + LINK_FAULTS + ["kill_vm"], ["drain"]],
     "disk_errors": [DEVICE_FAULTS, AGENT_FAULTS, ["drain"]],
