@@ -16,6 +16,7 @@ from .processes import become_subreaper, kill_descendants
 
 BINARY = Path(os.environ.get("SANDPLANE_BIN", "target/release/sandplane")).resolve()
 GUEST_DIRECTORY = Path(os.environ.get("SANDPLANE_GUEST", "target/guest-cache")).resolve()
+NO_PEER_READS = os.environ.get("SANDPLANE_NO_PEER_READS", "true")
 PASS, FAULT, ERROR = 0, 1, 2
 
 _check_results = []
