@@ -16,7 +16,6 @@ from .processes import become_subreaper, kill_descendants
 
 BINARY = Path(os.environ.get("SANDPLANE_BIN", "target/release/sandplane")).resolve()
 GUEST_DIRECTORY = Path(os.environ.get("SANDPLANE_GUEST", "target/guest-cache")).resolve()
-NO_PEER_READS = os.environ.get("SANDPLANE_NO_PEER_READS", "true")
 PASS, FAULT, ERROR = 0, 1, 2
 
 _check_results = []
@@ -117,6 +116,6 @@ def run_case(case_function, timeout=180):
 sys.excepthook = report_uncaught_exception
 sys.stdout.reconfigure(line_buffering=True)
 # The caller's settings must not redirect the product or the SDK to another cluster or to an HTTP proxy.
-for variable in list(os.environ):
+for variable in os.environ.keys() - {"SANDPLANE_NO_PEER_READS", "SANDPLANE_READ_BACK"}:
     if variable.startswith(("SANDPLANE_", "E2B_")) or variable.lower().endswith("_proxy"):
         del os.environ[variable]
