@@ -25,7 +25,7 @@ def get_snapshot_id(cluster):
 
 
 def check_reused_eviction_number():
-    cluster = Cluster(1, SHORT_LEASE_FLAGS)
+    cluster = Cluster(1, SHORT_LEASE_FLAGS, "--read-back")
     supervisor, host = HostSupervisor(cluster), cluster.hosts["host-1"]
     session = cluster.create_session("s", os.urandom(16 * MIB), memory_bytes=MIB, disk_bytes=64 * MIB)
     cluster.checkpoint_session("s")
