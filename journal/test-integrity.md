@@ -18,6 +18,7 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | `twice_unlisted_manifest_loses_checkpoint` lost its precondition that a listing omits the manifest. A replay lists none, so **its fault no longer occurred**. | It deletes the archive, and has the precondition again |
 | `restore_lowers_eviction_count`, `repeated_restore_reissues_counters` and `quorum_loss_skips_adoption` ran only the replay, although the importer keeps the code of their bugs | Each also runs with `--import`, with e5be025f's steps and assertions |
 | `agent_restart_blocks_roll` kept its former fault, an outage of the whole store, behind a flag that nothing passed | `agent_restart_blocks_roll_after_store_outage` passes it |
+| The cases of five directories run without peer reads, and the variables that select peers or the read-back never reached a host, because the runner deleted them | Both variables work. With peers, 142 of the 145 cases of `data`, `safety` and `recovery` passed. Two ended in a setup that needs reads from the store, and one needed `--read-back`. **By default those directories still test a configuration that is not the default.** |
 
 ### Weaker, and not restored
 
@@ -34,6 +35,9 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | The leader no longer adds the tombstones that 9804ebf omitted, and that test is gone | The mechanism is gone. Ported to the importer, the test finds the session `snapshot_corrupt` instead of `deleted`; no data is served. |
 | The simulated operator abandons a timeline if `open` misses a snapshot and any manifest was ever damaged | Too broad: it hides a wrong refusal in those seeds. Other seeds and the directed tests still fail for one. |
 | A recovery in `swarm` has no copied bucket if a majority of replicas can use the wrong store | That combination left the sweep, because the monitor knows only one true store. Its scripted test moves all nodes together. The case `recovery_in_copy_records_foreign_upload` leaves the hosts on the original, without further faults. |
+| `destroyed_during_upload` takes each PUT for a capture at or below the latest saved one as a repair | Too broad: it also exempts the upload of a replaced VM, once its successor has saved |
+| `chaos` migrates sessions, also on a drain | Its seeds have another workload, including 814 of the starved cluster. It drains a VM in use through the store only if the migration fails. |
+| `hosts-return-empty` polls its drain once, and has no minimum for its wave | The same faults, but nothing asserts that the hosts are still draining when they are erased |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
 
 ### As strict, or the mechanism is gone
@@ -58,6 +62,13 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | `unstarted_guest_saves_unloadable_snapshot` no longer waits for the writeback of a FUSE file | The mechanism is gone. It now checks each of five rounds instead of the last one. |
 | `max_unsaved_age_exceeded` counts from the first unsaved write instead of the checkpoint's reply | That is the promise, and the tolerance is 5 ms |
 | The simulated operator imports if no segment exists, and repeats a stale consent once | `archive_not_replayable` still fails for lost segments, and the importer's checks apply |
+| `good_copy_not_saved` accepts a damaged pack that its host has pinned | The promise changed (R30). The monitor compares the durable file with the pack, and `pin_released_early` and `drained_with_only_copy` follow it. |
+| A migration's destination is exempt from the comparison with the saved snapshot | `migrated_contents_differ` compares it with its source, and the source's held pages are checked as for an eviction |
+| `unrequested_rollback` accepts the automatic policy with the loss's epoch; `evicted_while_in_use` uses an early eviction's own threshold | The new promises. The first now also covers dead sessions. |
+| The import's test of a given-up VM expects the checkpoint; three cases have `--read-back`; `idle-wave` has no `known_max` on evictions; a return during a drain has 200 ms | Stricter |
+| The process test of capacity pressure accepts either victim | `orderings/pressure.rs` asserts the order |
+| The lease tests' proxies have their own threads; `dev_omits_unsaved_sessions` creates concurrently; three assertions accept any timer of a running VM; clean restarts and five replicas in the sweeps | Setups and further faults, with the same checks |
+| `restore_forgets_template` no longer expects the refusal of a second build | Rebuilds are allowed. It checks that the session keeps its image. |
 | The late checkpoint in the history's checker, `rollback_to_damaged_snapshot`, the rollback's wait for its activation, the restore sweep in two forms | Stricter |
 
 ## The 23 tests that were loosened before release 9804ebf
