@@ -9,8 +9,8 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use sandplane_client::{Client, ClientConfig, parse_base_url};
-use sandplane_lifecycle::Timeouts;
 pub(crate) use sandplane_lifecycle::parse_duration;
+use sandplane_lifecycle::{TenantName, Timeouts};
 use sandplane_local_cluster::{
     BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
 };
@@ -32,6 +32,8 @@ pub(crate) const OPERATOR_TOKEN: Secret =
     Secret { flag: "--operator-token-file", variable: "SANDPLANE_OPERATOR_TOKEN" };
 pub(crate) const CLIENT_TOKEN: Secret =
     Secret { flag: "--client-token-file", variable: "SANDPLANE_CLIENT_TOKEN" };
+pub(crate) const GATEWAY_KEY: Secret =
+    Secret { flag: "--gateway-key-file", variable: "SANDPLANE_GATEWAY_KEY" };
 pub(crate) const METRICS_TOKEN: Secret =
     Secret { flag: "--metrics-token-file", variable: "SANDPLANE_METRICS_TOKEN" };
 pub(crate) const HOST_TOKEN: Secret =
@@ -42,7 +44,8 @@ pub(crate) const STORE_ADMIN_TOKEN: Secret =
     Secret { flag: "--store-admin-token-file", variable: "SANDPLANE_STORE_ADMIN_TOKEN" };
 const S3_SECRET_KEY: Secret =
     Secret { flag: "--s3-secret-key-file", variable: "SANDPLANE_S3_SECRET_KEY" };
-pub(crate) const SECRET_VARIABLES: [&str; 8] = [
+pub(crate) const SECRET_VARIABLES: [&str; 9] = [
+    GATEWAY_KEY.variable,
     API_TOKEN.variable,
     OPERATOR_TOKEN.variable,
     CLIENT_TOKEN.variable,
@@ -287,9 +290,12 @@ pub(crate) struct ConnectionArguments {
     /// Comma-separated base URLs of the coordinators, instead of --cluster
     #[arg(long, global = true, env = "SANDPLANE_COORDINATORS", value_name = "URLS", value_delimiter = ',', value_parser = parse_base_url)]
     pub(crate) coordinators: Vec<String>,
-    /// File with an operator or client token for --coordinators; or set SANDPLANE_API_TOKEN
+    /// File with an operator or client token or an API key for --coordinators; or set SANDPLANE_API_TOKEN
     #[arg(long, global = true, env = "SANDPLANE_API_TOKEN_FILE", value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    /// Act as this tenant; needs an operator token or a gateway key
+    #[arg(long, global = true, env = "SANDPLANE_TENANT", value_name = "NAME")]
+    pub(crate) tenant: Option<TenantName>,
     /// Limit on each request and wait [default: 30s, or 15m while a snapshot is transferred]
     #[arg(long, global = true, env = "SANDPLANE_TIMEOUT", value_name = "DURATION", value_parser = parse_positive_duration)]
     timeout: Option<Duration>,
@@ -304,7 +310,11 @@ impl ConnectionArguments {
     }
 
     pub(crate) fn create_client(&self) -> anyhow::Result<Client> {
-        self.connect(self.create_client_config()?)
+        let mut config = self.create_client_config()?;
+        if let Some(tenant) = &self.tenant {
+            config.api_token = config.api_token.with_tenant(tenant);
+        }
+        self.connect(config)
     }
 
     pub(crate) fn create_client_config(&self) -> anyhow::Result<ClientConfig> {

@@ -30,7 +30,7 @@ use sandplane_client::{ClientError, Outcome};
 #[cfg(feature = "tools")]
 use crate::commands::{bench, chaos, check, load, sim};
 use crate::commands::{
-    coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, token,
+    coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, tenant, token,
 };
 use crate::logging::LogArguments;
 
@@ -85,6 +85,8 @@ enum Command {
     Fleet(fleet::FleetArguments),
     /// Build, upload and list base images
     Template(template::TemplateArguments),
+    /// Manage tenants, their API keys and their quotas, and show their usage
+    Tenant(tenant::TenantArguments),
     /// Generate tokens, and derive a host's tokens from the node tokens
     Token(token::TokenArguments),
     /// Simulate a cluster under faults, deterministically, and check its promises
@@ -136,6 +138,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
+        Command::Tenant(arguments) => run(Box::pin(tenant::run_tenant_command(arguments))),
         Command::Coordinator(arguments) => {
             coordinator::configure_allocator();
             run(Box::pin(coordinator::run_coordinator(arguments)))

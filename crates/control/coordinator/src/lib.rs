@@ -157,7 +157,8 @@ impl Coordinator {
             .merge(hosts::create_router(node).route_layer(require_caught_up))
             .merge(peers::create_router(node))
             .merge(dashboard::create_router());
-        finish_router(router.merge(node.replica.router()), node.runtime.clone())
+        let router = finish_router(router.merge(node.replica.router()), node.runtime.clone());
+        api::scope::add_authentication(node.clone(), router)
     }
 
     /// Reads this replica's state, which is committed but may be stale.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use sandplane_lifecycle::{Host, HostHealth, HostState, LeaseState, SessionState};
+use sandplane_lifecycle::{ClusterState, Host, HostHealth, HostState, LeaseState, SessionState};
 
 use crate::node::Node;
 use crate::resume_times::ResumeTimes;
@@ -33,6 +33,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     registry.register("sessions", "Sessions by state", sessions);
     registry.register("hosts", "Hosts by state", hosts);
     registry.register("host_health", "Hosts by health", host_health);
+    register_tenant_usage(&mut registry, &cluster);
     let ResumeTimes { histogram, failure_count, .. } = &node.resume_times;
     registry.register(
         "resume_seconds",
@@ -137,4 +138,15 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         registry.register(name, help, ConstGauge::new(value));
     }
     registry
+}
+
+fn register_tenant_usage(registry: &mut Registry, cluster: &ClusterState) {
+    let gauges = Family::<[(&str, String); 2], Gauge>::default();
+    for tenant in cluster.list_tenants() {
+        for (resource, amount) in cluster.get_usage(&tenant).list_amounts() {
+            let labels = [("tenant", tenant.to_string()), ("resource", resource.to_owned())];
+            gauges.get_or_create(&labels).set(amount as i64);
+        }
+    }
+    registry.register("tenant_usage", "What each tenant has of each resource with a quota", gauges);
 }

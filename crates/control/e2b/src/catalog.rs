@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, RawQuery};
 use axum::response::IntoResponse;
 use http::StatusCode;
 use sandplane_client::ClientError;
-use sandplane_lifecycle::{SessionId, SnapshotName, TaggedName, TemplateTag};
+use sandplane_lifecycle::{SnapshotName, TaggedName, TemplateTag};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     CreateSession, CreateSnapshot, ListSnapshots, Session, Snapshot, Template,
@@ -19,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::lifecycle::{parse_id, read_options};
+use crate::lifecycle::read_options;
 use crate::listing::parse_query;
 use crate::options::SnapshotOptions;
 use crate::sandbox::{get_cpu_count, require_complete};
@@ -29,7 +30,7 @@ const MAX_PAGE_SIZE: u32 = 100;
 #[derive(Deserialize)]
 struct SnapshotQuery {
     #[serde(rename = "sandboxID")]
-    sandbox_id: Option<SessionId>,
+    sandbox_id: Option<String>,
     name: Option<TaggedName>,
     limit: Option<u32>,
     #[serde(rename = "nextToken")]
@@ -63,11 +64,12 @@ fn ignore_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clie
 
 /// As in E2B, a name that is taken moves to the new snapshot.
 pub(crate) async fn create_snapshot(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
-    let (id, options): (_, SnapshotOptions) = (parse_id(&id)?, read_options(body).await?);
+    let (id, options): (_, SnapshotOptions) =
+        (adapter.parse_sandbox_id(&id)?, read_options(body).await?);
     options.validate()?;
     let name = match options.name {
         Some(name) => name,
@@ -88,11 +90,12 @@ pub(crate) async fn create_snapshot(
 }
 
 pub(crate) async fn list_snapshots(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, E2bError> {
-    let SnapshotQuery { sandbox_id: session, name, limit, next_token: cursor } =
+    let SnapshotQuery { sandbox_id, name, limit, next_token: cursor } =
         parse_query(&query.unwrap_or_default())?;
+    let session = sandbox_id.map(|id| adapter.parse_sandbox_id(&id)).transpose()?;
     let (snapshots, next_cursor) = if let Some(name) = name {
         let snapshot = adapter.find_snapshot(&name).await?;
         let is_match = |snapshot: &Snapshot| session.is_none_or(|id| id == snapshot.session);
@@ -107,7 +110,7 @@ pub(crate) async fn list_snapshots(
 }
 
 pub(crate) async fn delete_snapshot(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, E2bError> {
     let name = parse_name(&name)?;
@@ -125,7 +128,7 @@ pub(crate) async fn delete_snapshot(
 }
 
 pub(crate) async fn get_alias(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, E2bError> {
     let name = parse_name(&name)?;
@@ -135,7 +138,7 @@ pub(crate) async fn get_alias(
 
 /// A build's id is its `upload_id`, or a snapshot's `generation`. The time of a tag is not recorded.
 pub(crate) async fn list_tags(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(name): Path<String>,
 ) -> Result<Json<Vec<Value>>, E2bError> {
     let name = TaggedName::from(parse_name(&name)?.name);

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::middleware::Next;
 use http::{HeaderMap, HeaderName};
 use sandplane_lifecycle::SessionId;
+use sandplane_protocol::api::hash_api_key;
 use sandplane_protocol::{ApiError, ErrorCode, Token};
 use sandplane_runtime::{Request, Response};
 
@@ -35,6 +36,7 @@ impl Scope {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct SigningKey([u8; blake3::KEY_LEN]);
 
 impl SigningKey {
@@ -48,6 +50,7 @@ impl SigningKey {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Credentials {
     api_key: Token,
     pub(crate) signing_key: SigningKey,
@@ -79,7 +82,11 @@ impl Credentials {
         let agent_token = self.issue_token(id, Scope::Agent);
         for name in [API_KEY_HEADER.as_str(), Scope::Agent.get_header()] {
             let mut values = headers.get_all(name).iter().flat_map(|value| value.to_str());
-            if values.any(|value| self.is_api_key(value) || agent_token.matches(value)) {
+            if values.any(|value| {
+                self.is_api_key(value)
+                    || parse_tenant_key(value).is_some()
+                    || agent_token.matches(value)
+            }) {
                 headers.remove(name);
             }
         }
@@ -102,19 +109,30 @@ impl Credentials {
     }
 }
 
+/// Returns the key after [`API_KEY_PREFIX`], if it has the form of a tenant's.
+fn parse_tenant_key(text: &str) -> Option<Token> {
+    text.strip_prefix(API_KEY_PREFIX).filter(|key| hash_api_key(key).is_some())?.parse().ok()
+}
+
 pub(crate) fn get_header_text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
 pub(crate) async fn require_api_key(
     State(adapter): State<Arc<Adapter>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, E2bError> {
     let presented = get_header_text(request.headers(), API_KEY_HEADER.as_str()).unwrap_or_default();
-    if !adapter.credentials.is_api_key(presented) {
-        let message = "the header X-API-Key is missing, or is not the adapter's client token";
+    let adapter = if adapter.credentials.is_api_key(presented) {
+        adapter
+    } else if let Some(key) = parse_tenant_key(presented) {
+        adapter.authenticate_key(key).await?
+    } else {
+        let message = "the header X-API-Key is missing, or is neither the adapter's client token nor \
+                       e2b_ and an API key";
         return Err(ErrorCode::Unauthenticated.with_message(message).into());
-    }
+    };
+    request.extensions_mut().insert(adapter);
     Ok(next.run(request).await)
 }

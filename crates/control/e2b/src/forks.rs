@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::Path;
 use futures::future::join_all;
 use http::StatusCode;
 use sandplane_lifecycle::ForkRequest;
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::lifecycle::{parse_id, read_options};
+use crate::lifecycle::read_options;
 use crate::options::Timeout;
 use crate::sandbox::{OPTIONS_HASH_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY, require_complete};
 
@@ -29,11 +30,12 @@ struct ForkOptions {
 /// Returns a sandbox or an error for each fork. One that cannot start is deleted, because E2B's error has
 /// no id by which the caller could reach it.
 pub(crate) async fn fork_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<(StatusCode, Json<Vec<Value>>), E2bError> {
-    let (id, options): (_, ForkOptions) = (parse_id(&id)?, read_options(body).await?);
+    let (id, options): (_, ForkOptions) =
+        (adapter.parse_sandbox_id(&id)?, read_options(body).await?);
     let count = options.count.unwrap_or(1);
     if !(1..=ForkRequest::MAX_CHILD_COUNT).contains(&count) {
         let message =

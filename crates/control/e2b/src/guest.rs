@@ -20,7 +20,6 @@ use crate::error::E2bError;
 use crate::forwarding::describe_response;
 use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
 use crate::javascript::is_javascript_sdk;
-use crate::lifecycle::parse_id;
 use crate::reattachment::is_command_stream;
 use crate::sandbox::{PUBLIC_PORTS_KEY, SandboxState, get_state, reject_rollback};
 use crate::signature::SignedRequest;
@@ -35,7 +34,7 @@ pub(crate) async fn intercept_guest_request(
         let Some(signed) = SignedRequest::parse(&request) else {
             return Ok(next.run(request).await);
         };
-        let id = adapter.find_signer(&signed).await?;
+        let (adapter, id) = adapter.find_signer(&signed).await?;
         let result = adapter.serve_guest_request(&id, AGENT_PORT, request).await;
         return result.map_err(E2bError::into_guest_error);
     };
@@ -44,7 +43,7 @@ pub(crate) async fn intercept_guest_request(
             ErrorCode::InvalidRequest.with_message(format_args!("invalid port {text:?}"))
         })
     })?;
-    let id = parse_id(id)?;
+    let (adapter, id) = adapter.find_owner(id)?;
     let is_stream = port == AGENT_PORT && is_streaming_call(request.headers());
     let is_javascript = is_javascript_sdk(request.headers());
     match adapter.serve_guest_request(&id, port, request).await {

@@ -26,6 +26,7 @@ mod response_length;
 mod sandbox;
 mod session_cache;
 mod signature;
+mod tenants;
 
 use std::sync::Arc;
 
@@ -34,7 +35,8 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use http::{Method, Uri};
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
-use sandplane_lifecycle::RollbackPolicy;
+use sandplane_lifecycle::{RollbackPolicy, TenantName};
+use sandplane_protocol::Token;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
 
@@ -46,26 +48,37 @@ pub use crate::python::is_python_stream;
 use crate::session_cache::SessionCache;
 use crate::signature::SearchLimit;
 
+/// Serves one tenant. The router has the default tenant's, and derives another for each request of a tenant.
 struct Adapter {
+    tenant: TenantName,
+    gateway_key: Option<Token>,
     runtime: Runtime,
     client: Client,
     credentials: Credentials,
     domain: String,
-    sessions: Arc<SessionCache>,
+    sessions: SessionCache,
     confirmations: PendingConfirmations,
-    search_limit: SearchLimit,
+    search_limit: Arc<SearchLimit>,
     rollback_policy: Option<RollbackPolicy>,
 }
 
 /// What an adapter keeps when a reload replaces its router. Clones share it.
 #[derive(Clone, Default)]
 pub struct AdapterState {
-    sessions: Arc<SessionCache>,
+    gateway_key: Option<Token>,
+    sessions: SessionCache,
     confirmations: PendingConfirmations,
     rollback_policy: Option<RollbackPolicy>,
 }
 
 impl AdapterState {
+    /// Sets the key with which the adapter reaches the sandboxes of every tenant, and signs their tokens.
+    /// Without one it serves only the default tenant.
+    #[must_use]
+    pub fn with_gateway_key(self, gateway_key: Option<Token>) -> Self {
+        Self { gateway_key, ..self }
+    }
+
     /// Returns the state of an adapter that gives `rollback_policy` to each new sandbox that names none.
     pub fn with_rollback_policy(rollback_policy: Option<RollbackPolicy>) -> Self {
         Self { rollback_policy, ..Self::default() }
@@ -87,7 +100,9 @@ pub fn create_router(
         domain,
         sessions: state.sessions,
         confirmations: state.confirmations,
-        search_limit: SearchLimit::default(),
+        search_limit: Arc::default(),
+        tenant: TenantName::default(),
+        gateway_key: state.gateway_key,
         rollback_policy: state.rollback_policy,
     });
     let router = Router::new()

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::Path;
 use futures::channel::oneshot;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use sandplane_guest_agent::InitRequest;
@@ -38,7 +39,7 @@ pub(crate) fn parse_id(text: &str) -> Result<SessionId, E2bError> {
 }
 
 pub(crate) async fn create_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
@@ -72,11 +73,12 @@ pub(crate) async fn create_sandbox(
 }
 
 pub(crate) async fn connect_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), E2bError> {
-    let (id, options): (_, ConnectOptions) = (parse_id(&id)?, read_options(body).await?);
+    let (id, options): (_, ConnectOptions) =
+        (adapter.parse_sandbox_id(&id)?, read_options(body).await?);
     let session = require_complete(adapter.find_session(&id).await?)?;
     options.validate(get_cpu_count(session.platform.as_ref()), session.memory_bytes)?;
     let is_running = |session: &Session| get_state(session) == Some(SandboxState::Running);
@@ -104,10 +106,11 @@ pub(crate) async fn connect_sandbox(
 }
 
 pub(crate) async fn get_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
 ) -> Result<Json<Value>, E2bError> {
-    let session = require_complete(adapter.find_live_session(&parse_id(&id)?).await?)?;
+    let session =
+        require_complete(adapter.find_live_session(&adapter.parse_sandbox_id(&id)?).await?)?;
     // Neither of E2B's states describes a sandbox that `connect` cannot reach.
     if session.rollback_required && !session.resume_rolls_back {
         return Err(reject_rollback(&session));
@@ -117,12 +120,12 @@ pub(crate) async fn get_sandbox(
 }
 
 pub(crate) async fn set_timeout(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<StatusCode, E2bError> {
     let options: TimeoutOptions = read_options(body).await?;
-    let session = require_complete(adapter.find_session(&parse_id(&id)?).await?)?;
+    let session = require_complete(adapter.find_session(&adapter.parse_sandbox_id(&id)?).await?)?;
     if options.timeout > 0 {
         let timeout = Timeout::try_from(options.timeout);
         let Timeout(seconds) =
@@ -131,7 +134,7 @@ pub(crate) async fn set_timeout(
     } else if get_state(&session) != Some(SandboxState::Running) {
         require_live(session)?;
     } else if session.expiry.delete_on_timeout {
-        return kill_sandbox(State(adapter), Path(id)).await;
+        return kill_sandbox(Extension(adapter), Path(id)).await;
     } else {
         adapter.client.evict_session(&session.id, session.epoch).await?;
     }
@@ -139,12 +142,13 @@ pub(crate) async fn set_timeout(
 }
 
 pub(crate) async fn set_retention(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<StatusCode, E2bError> {
     let options: RetentionOptions = read_options(body).await?;
-    let session = require_complete(adapter.find_live_session(&parse_id(&id)?).await?)?;
+    let session =
+        require_complete(adapter.find_live_session(&adapter.parse_sandbox_id(&id)?).await?)?;
     let expiry = Expiry { retention_seconds: options.paused_retention_seconds, ..session.expiry };
     adapter.client.set_expiry(&session, expiry).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -153,12 +157,12 @@ pub(crate) async fn set_retention(
 /// Succeeds only once the sandbox is saved. It evicts only the epoch that it found, so a resume that
 /// succeeds in the meantime stays in effect, and the pause fails.
 pub(crate) async fn pause_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<StatusCode, E2bError> {
     read_options::<PauseOptions>(body).await?.validate()?;
-    let id = parse_id(&id)?;
+    let id = adapter.parse_sandbox_id(&id)?;
     let mut session = adapter.find_live_session(&id).await?;
     if session.state == SessionState::Idle && !session.rollback_required {
         return Err(E2bError::AlreadyPaused(id));
@@ -187,10 +191,10 @@ pub(crate) async fn pause_sandbox(
 }
 
 pub(crate) async fn kill_sandbox(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
 ) -> Result<StatusCode, E2bError> {
-    let id = parse_id(&id)?;
+    let id = adapter.parse_sandbox_id(&id)?;
     let session = match adapter.client.get_session(&id).await {
         Ok(session) => session,
         Err(error) if error.code() == Some(ErrorCode::NotFound) => {

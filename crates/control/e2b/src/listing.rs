@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{RawQuery, State};
+use axum::extract::RawQuery;
 use axum::response::IntoResponse;
 use jiff::Timestamp;
 use percent_encoding::percent_decode_str;
@@ -72,7 +73,7 @@ fn create_filter(query: &ListQuery, now: Timestamp) -> Result<impl Fn(&Session) 
 }
 
 pub(crate) async fn list_sandboxes(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, E2bError> {
     let query: ListQuery = parse_query(&query.unwrap_or_default())?;

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, RawQuery};
 use sandplane_protocol::inspection::HistoryEvent;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::lifecycle::parse_id;
 use crate::listing::parse_query;
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -65,12 +65,13 @@ fn create_entry(event: HistoryEvent, query: &LogQuery) -> Option<Value> {
 }
 
 pub(crate) async fn list_logs(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<Value>, E2bError> {
     let query: LogQuery = parse_query(&query.unwrap_or_default())?;
-    let mut events = adapter.client.get_session_history(&parse_id(&id)?).await?.events;
+    let mut events =
+        adapter.client.get_session_history(&adapter.parse_sandbox_id(&id)?).await?.events;
     if query.direction == Direction::Backward {
         events.reverse();
     }

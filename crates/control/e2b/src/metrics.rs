@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, RawQuery};
 use sandplane_guest_agent::MetricSample;
 use sandplane_lifecycle::SessionState;
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
@@ -13,7 +14,6 @@ use serde::Deserialize;
 use crate::Adapter;
 use crate::error::E2bError;
 use crate::forwarding::describe_response;
-use crate::lifecycle::parse_id;
 use crate::listing::parse_query;
 use crate::sandbox::{get_start_time, reject_rollback};
 
@@ -26,12 +26,12 @@ struct TimeRange {
 
 /// A paused sandbox stays paused, and has no samples.
 pub(crate) async fn list_metrics(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<Vec<MetricSample>>, E2bError> {
     let TimeRange { start, end } = parse_query(&query.unwrap_or_default())?;
-    let session = adapter.find_live_session(&parse_id(&id)?).await?;
+    let session = adapter.find_live_session(&adapter.parse_sandbox_id(&id)?).await?;
     if session.rollback_required {
         return Err(reject_rollback(&session));
     } else if session.state != SessionState::Active {

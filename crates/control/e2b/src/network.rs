@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::Extension;
+use axum::extract::Path;
 use http::StatusCode;
 use sandplane_lifecycle::{Destination, DestinationList, NetworkPolicy};
 use sandplane_protocol::ErrorCode;
@@ -14,7 +15,7 @@ use serde_json::Value;
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::lifecycle::{parse_id, read_options};
+use crate::lifecycle::read_options;
 use crate::options::check_options;
 use crate::sandbox::require_complete;
 
@@ -50,11 +51,11 @@ pub(crate) fn parse_policy(options: &Options, lists: &Options) -> Result<Network
 
 /// Replaces the whole policy, and answers once it is in force.
 pub(crate) async fn update_network(
-    State(adapter): State<Arc<Adapter>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     Path(id): Path<String>,
     body: Body,
 ) -> Result<StatusCode, E2bError> {
-    let (id, options): (_, Options) = (parse_id(&id)?, read_options(body).await?);
+    let (id, options): (_, Options) = (adapter.parse_sandbox_id(&id)?, read_options(body).await?);
     check_options(&options, |name, _| {
         (name == ACCESS_OPTION || LIST_OPTIONS.contains(&name))
             .then_some(())

@@ -193,7 +193,7 @@ impl Adapter {
         };
         let template = session.template.as_ref().map_or("", |name| name.as_str());
         let mut sandbox = json!({
-            "sandboxID": session.id,
+            "sandboxID": self.format_sandbox_id(&session.id),
             "templateID": session.snapshot.as_ref().map_or(template, |name| name.as_str()),
             "clientID": session.host.as_ref().map_or("", |host| host.as_str()),
             "envdVersion": PROTOCOL_VERSION,

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::SessionId;
+use sandplane_lifecycle::{SessionId, TenantName};
 use sandplane_protocol::api::Session;
 
 use crate::Adapter;
@@ -16,29 +17,42 @@ const MAX_SESSION_COUNT: usize = 10_000;
 /// How long a guest request waits for the coordinators before it uses the cache.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub(crate) struct SessionCache(Mutex<BTreeMap<SessionId, Session>>);
+/// One tenant's view of the cache. Clones share the entries of all tenants.
+#[derive(Clone, Default)]
+pub(crate) struct SessionCache {
+    entries: Arc<Mutex<BTreeMap<(SessionId, TenantName), Session>>>,
+    tenant: TenantName,
+}
 
 impl SessionCache {
+    pub(crate) fn with_tenant(&self, tenant: TenantName) -> Self {
+        Self { entries: self.entries.clone(), tenant }
+    }
+
+    fn create_key(&self, id: &SessionId) -> (SessionId, TenantName) {
+        (id.clone(), self.tenant.clone())
+    }
+
     pub(crate) fn update_session(&self, session: &Session) {
         if session.binding.is_none() {
             return self.remove_session(&session.id);
         }
-        let mut sessions = self.0.lock();
-        if sessions.len() >= MAX_SESSION_COUNT && !sessions.contains_key(&session.id) {
+        let (key, mut entries) = (self.create_key(&session.id), self.entries.lock());
+        if entries.len() >= MAX_SESSION_COUNT && !entries.contains_key(&key) {
             // Most ids are random, so this removes an arbitrary entry.
-            let next_id = sessions.range(&session.id..).next().map(|(id, _)| id.clone());
-            next_id.and_then(|id| sessions.remove(&id)).or_else(|| Some(sessions.pop_first()?.1));
+            let next_key = entries.range(&key..).next().map(|(key, _)| key.clone());
+            next_key.and_then(|key| entries.remove(&key)).or_else(|| Some(entries.pop_first()?.1));
         }
-        sessions.insert(session.id.clone(), session.clone());
+        entries.insert(key, session.clone());
     }
 
-    pub(crate) fn list_ids(&self) -> Vec<SessionId> {
-        self.0.lock().keys().cloned().collect()
+    /// Returns the sessions of all tenants.
+    pub(crate) fn list_ids(&self) -> Vec<(SessionId, TenantName)> {
+        self.entries.lock().keys().cloned().collect()
     }
 
     pub(crate) fn remove_session(&self, id: &SessionId) {
-        self.0.lock().remove(id);
+        self.entries.lock().remove(&self.create_key(id));
     }
 }
 
@@ -53,7 +67,7 @@ impl Adapter {
         if let Ok(result) = self.runtime.timeout(READ_TIMEOUT, &mut read).await {
             return Ok((result?, false));
         }
-        let cached = self.sessions.0.lock().get(id).cloned();
+        let cached = self.sessions.entries.lock().get(&self.sessions.create_key(id)).cloned();
         Ok(match cached {
             Some(session) => (session, true),
             None => (read.await?, false),

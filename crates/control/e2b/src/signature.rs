@@ -1,5 +1,7 @@
 //! Signed URLs, which open one file for one operation to a caller without a token.
 
+use std::sync::Arc;
+
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use http::Method;
 use sandplane_lifecycle::SessionId;
@@ -99,12 +101,18 @@ impl Adapter {
     }
 
     /// Returns the sandbox whose token has signed. With `E2B_SANDBOX_URL`, the SDKs' URLs name none.
-    pub(crate) async fn find_signer(&self, signed: &SignedRequest) -> Result<SessionId, E2bError> {
+    /// The search covers the default tenant, and of the others only the cached sessions.
+    pub(crate) async fn find_signer(
+        self: &Arc<Self>,
+        signed: &SignedRequest,
+    ) -> Result<(Arc<Self>, SessionId), E2bError> {
         self.check_expiration(signed)?;
-        let find_cached =
-            || self.sessions.list_ids().into_iter().find(|id| self.is_signer(id, signed));
-        if let Some(id) = find_cached() {
-            return Ok(id);
+        for (id, tenant) in self.sessions.list_ids() {
+            if let Some(adapter) =
+                self.select_tenant(tenant).filter(|owner| owner.is_signer(&id, signed))
+            {
+                return Ok((adapter, id));
+            }
         }
         let _waiting = self.search_limit.waiting.try_acquire().map_err(|_| {
             ErrorCode::Overloaded.with_message(format_args!(
@@ -118,6 +126,6 @@ impl Adapter {
             signer.is_none()
         })
         .await?;
-        Ok(signer.ok_or_else(reject_signature)?)
+        Ok((self.clone(), signer.ok_or_else(reject_signature)?))
     }
 }

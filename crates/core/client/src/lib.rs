@@ -41,6 +41,7 @@ mod resume;
 mod rollback;
 mod rollback_watch;
 mod store;
+mod tenants;
 mod wait;
 
 pub use client::Client;

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{Epoch, SessionId};
+use sandplane_lifecycle::{Epoch, SessionId, TenantName};
 use sandplane_protocol::api::Session;
 
 use crate::Client;
@@ -22,11 +22,19 @@ struct WatchedSession {
 
 /// The sessions that have a [`RollbackWatch`]. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct WatchedSessions(Arc<Mutex<BTreeMap<SessionId, WatchedSession>>>);
+pub(crate) struct WatchedSessions {
+    table: Arc<Mutex<BTreeMap<(TenantName, SessionId), WatchedSession>>>,
+    /// The owner of the ids that this clone receives.
+    pub(crate) tenant: TenantName,
+}
 
 impl WatchedSessions {
+    fn create_key(&self, id: &SessionId) -> (TenantName, SessionId) {
+        (self.tenant.clone(), id.clone())
+    }
+
     pub(crate) fn record_session(&self, session: &Session) {
-        if let Some(watched) = self.0.lock().get_mut(&session.id) {
+        if let Some(watched) = self.table.lock().get_mut(&self.create_key(&session.id)) {
             watched.latest = watched.latest.max((session.epoch, session.rollback_count));
         }
     }
@@ -35,28 +43,29 @@ impl WatchedSessions {
 /// Learns of a session's rollbacks from the calls of a [`Client`] and its clones. It sends no request.
 pub struct RollbackWatch {
     sessions: WatchedSessions,
-    id: SessionId,
+    key: (TenantName, SessionId),
 }
 
 impl Client {
     /// Returns a watch of the later reads and resumes of session `id`.
     pub fn watch_rollbacks(&self, id: &SessionId) -> RollbackWatch {
-        self.watched_sessions.0.lock().entry(id.clone()).or_default().watch_count += 1;
-        RollbackWatch { sessions: self.watched_sessions.clone(), id: id.clone() }
+        let key = self.watched_sessions.create_key(id);
+        self.watched_sessions.table.lock().entry(key.clone()).or_default().watch_count += 1;
+        RollbackWatch { sessions: self.watched_sessions.clone(), key }
     }
 }
 
 impl RollbackWatch {
     /// Returns whether a rollback is known to follow the state with `epoch` and `rollback_count`.
     pub fn has_rollback_after(&self, epoch: Epoch, rollback_count: u64) -> bool {
-        let (latest_epoch, latest_count) = self.sessions.0.lock()[&self.id].latest;
+        let (latest_epoch, latest_count) = self.sessions.table.lock()[&self.key].latest;
         latest_epoch > epoch && latest_count > rollback_count
     }
 }
 
 impl Drop for RollbackWatch {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.sessions.0.lock().entry(self.id.clone()) {
+        if let Entry::Occupied(mut entry) = self.sessions.table.lock().entry(self.key.clone()) {
             entry.get_mut().watch_count -= 1;
             if entry.get().watch_count == 0 {
                 entry.remove();

@@ -36,6 +36,10 @@ pub use cluster::placement::{
 };
 pub use cluster::session::expiry::{ExpiryObservation, ExpiryPolicy};
 pub use cluster::session::network::SessionNetwork;
+pub use cluster::tenant::Tenant;
+pub use cluster::tenant::command::TenantCommand;
+pub use cluster::tenant::keys::ApiKey;
+pub use cluster::tenant::usage::{Quotas, Usage};
 pub use cluster::{
     Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
     Command, DeferredComparison, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host,
@@ -58,8 +62,8 @@ pub use legacy::LegacyCommand;
 pub use lineage::{SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
 pub use names::{
-    ClusterId, HostId, InvalidName, SessionId, SnapshotName, TaggedName, TemplateName, TemplateTag,
-    VmKey, VmPlatform, Zone,
+    ClusterId, HostId, InvalidName, KeyHash, ScopedName, SessionId, SnapshotName, TENANT_SEPARATOR,
+    TaggedName, TemplateName, TemplateTag, TenantName, VmKey, VmPlatform, Zone,
 };
 pub use network_policy::{
     Destination, DestinationList, DomainName, InvalidNetworkPolicy, NetworkPolicy,
@@ -67,7 +71,9 @@ pub use network_policy::{
 pub use peer::{PeerGrant, ReadToken};
 pub use snapshot::{ManifestDigest, PackLocation, SnapshotId, SnapshotOrigin, SnapshotRef};
 pub use spec::{Capacity, VmSize};
-pub use states::{DeadReason, EventCause, HostHealth, HostState, RollbackPolicy, SessionState};
+pub use states::{
+    DeadReason, EventCause, HostHealth, HostState, PriorityClass, RollbackPolicy, SessionState,
+};
 pub use time::Instant;
 pub use timeouts::{
     BASE_SETTLING_TIME, InvalidDuration, InvalidTimeout, MAX_CLOCK_DRIFT_PPM, MAX_TIMEOUT,

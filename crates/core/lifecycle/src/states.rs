@@ -41,6 +41,16 @@ define_states! {
         Automatic = "automatic",
     }
 
+    /// Which sessions yield when requests or VMs must be refused or evicted. In ascending order.
+    #[derive(Default)]
+    PriorityClass {
+        /// Nobody waits for it.
+        Batch = "batch",
+        /// A person waits for it.
+        #[default]
+        Interactive = "interactive",
+    }
+
     /// State of a session.
     SessionState {
         /// A host is restoring a VM, which does not run yet.

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_lifecycle::{
     ClusterId, DeadReason, Epoch, ExpiryPolicy, Generation, HostHealth, HostId, HostState,
-    Incarnation, Integrity, NetworkPolicy, RollbackPolicy, SessionId, SessionState, SnapshotName,
-    SnapshotOrigin, SnapshotRef, TemplateName, TemplateTag, VmId, VmPlatform, VmSize,
+    Incarnation, Integrity, NetworkPolicy, PriorityClass, RollbackPolicy, ScopedName, SessionId,
+    SessionState, SnapshotName, SnapshotOrigin, SnapshotRef, TemplateName, TemplateTag, VmId,
+    VmPlatform, VmSize,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Token;
 pub use crate::catalog::*;
+pub use crate::tenants::*;
 
 /// A session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -118,6 +120,10 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub network_generation: Generation,
+    /// `interactive` or `batch`.
+    #[schema(value_type = String)]
+    #[serde(default)]
+    pub priority: PriorityClass,
     /// The client's labels.
     pub metadata: BTreeMap<String, String>,
 }
@@ -187,6 +193,10 @@ pub struct CreateSession {
     #[schema(value_type = Option<NetworkPolicySchema>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub network: Option<NetworkPolicy>,
+    /// `interactive`, or `batch` to yield to other sessions. Default: the key's, or `interactive`.
+    #[schema(value_type = Option<String>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<PriorityClass>,
 }
 
 impl CreateSession {
@@ -203,6 +213,7 @@ impl CreateSession {
             max_unsaved_age_seconds: None,
             rollback_policy: None,
             network: None,
+            priority: None,
         }
     }
 }
@@ -504,6 +515,9 @@ pub struct Template {
     #[serde(default = "list_default_tags")]
     #[schema(value_type = Vec<String>)]
     pub tags: BTreeSet<TemplateTag>,
+    /// Whether only one tenant can use it. A registration ignores this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_private: bool,
 }
 
 fn list_default_tags() -> BTreeSet<TemplateTag> {
@@ -525,6 +539,7 @@ impl Template {
             manifest_length: snapshot.manifest.length,
             manifest_hash: hex::encode(snapshot.manifest.hash),
             tags: list_default_tags(),
+            is_private: !name.get_tenant().is_default(),
         })
     }
 }

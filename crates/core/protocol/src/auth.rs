@@ -6,6 +6,7 @@ use std::str::FromStr;
 use axum::extract::State;
 use axum::middleware::Next;
 use http::{HeaderMap, HeaderValue, header};
+use sandplane_lifecycle::{TENANT_SEPARATOR, TenantName};
 use sandplane_runtime::{Request, Response};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -36,6 +37,12 @@ impl Token {
             .expect("a token is printable ASCII");
         value.set_sensitive(true);
         value
+    }
+
+    /// Returns the token with which the holder of this one acts as `tenant`.
+    #[must_use]
+    pub fn with_tenant(&self, tenant: &TenantName) -> Self {
+        Self(format!("{tenant}{TENANT_SEPARATOR}{}", self.0))
     }
 
     /// Compares `presented` with this token in constant time.

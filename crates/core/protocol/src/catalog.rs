@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use sandplane_lifecycle::{
-    CallId, Epoch, Generation, LogIndex, SessionId, SnapshotName, TemplateName, TemplateTag,
-    VmPlatform,
+    CallId, Epoch, Generation, LogIndex, PriorityClass, SessionId, SnapshotName, TemplateName,
+    TemplateTag, VmPlatform,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -110,6 +110,9 @@ pub struct ForkSession {
     pub metadata: Option<BTreeMap<String, String>>,
     /// The forks' idle timeout. Default: the parent's.
     pub idle_timeout_seconds: Option<u64>,
+    /// The forks' class, `interactive` or `batch`. Default: the parent's.
+    #[schema(value_type = Option<String>)]
+    pub priority: Option<PriorityClass>,
     /// Leaves the forks `idle`, so that each starts at its first resume.
     #[serde(default)]
     pub idle: bool,

@@ -37,6 +37,8 @@ pub enum ErrorCode {
     SessionDead,
     /// A queue is full.
     Overloaded,
+    /// The request would take the tenant above a quota.
+    QuotaExceeded,
     /// No host has capacity.
     NoCapacity,
     /// A node did not answer in time. The outcome is unknown.
@@ -63,7 +65,7 @@ impl ErrorCode {
             | Self::AlreadyExists
             | Self::InvalidState => StatusCode::CONFLICT,
             Self::SessionDead => StatusCode::GONE,
-            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Overloaded | Self::QuotaExceeded => StatusCode::TOO_MANY_REQUESTS,
             Self::NoCapacity | Self::Unavailable | Self::NotForwarded | Self::CreateInterrupted => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

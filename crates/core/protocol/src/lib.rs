@@ -22,6 +22,7 @@ pub mod rpc;
 pub mod server;
 pub mod store;
 pub mod stream;
+mod tenants;
 mod token_set;
 pub mod tunnel;
 

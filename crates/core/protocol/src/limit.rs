@@ -38,6 +38,11 @@ impl RequestLimit {
         })
     }
 
+    /// Returns whether more than half of the permits are taken.
+    pub fn is_half_exceeded(&self) -> bool {
+        2 * self.permits.available_permits() < self.max_count.min(Semaphore::MAX_PERMITS)
+    }
+
     /// Ends the oldest wait for a reclaim, if at least `threshold` requests are open.
     pub fn reclaim_permit(&self, threshold: usize) {
         let open_count =

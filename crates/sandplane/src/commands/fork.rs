@@ -4,7 +4,7 @@ use anyhow::Context;
 use clap::Args;
 use clap::builder::TypedValueParser;
 use sandplane_client::Client;
-use sandplane_lifecycle::{Epoch, ForkRequest, SessionId};
+use sandplane_lifecycle::{Epoch, ForkRequest, PriorityClass, SessionId};
 use sandplane_protocol::api::ForkSession;
 
 use super::session::{format_sessions, parse_label};
@@ -25,6 +25,9 @@ pub(super) struct ForkArguments {
     /// Leave the forks idle until they are used
     #[arg(long)]
     idle: bool,
+    /// `batch` yields to other sessions under load [default: the parent's]
+    #[arg(long, value_name = "CLASS", value_parser = super::tenant::parse_priority)]
+    priority: Option<PriorityClass>,
     /// A label; may be repeated [default: the parent's labels]
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
     metadata: Vec<(String, String)>,
@@ -38,13 +41,16 @@ pub(super) async fn fork_session(
     arguments: ForkArguments,
     format: OutputFormat,
 ) -> anyhow::Result<()> {
-    let ForkArguments { id, mut ids, count, idle, metadata, epoch } = arguments;
+    let ForkArguments { id, mut ids, count, idle, priority, metadata, epoch } = arguments;
     if ids.is_empty() {
         ids.extend((0..count).map(|_| client.generate_session_id()));
     }
     let metadata = (!metadata.is_empty()).then(|| metadata.into_iter().collect());
     let result = client
-        .fork_session(&id, &ForkSession { ids, metadata, idle, epoch, ..ForkSession::default() })
+        .fork_session(
+            &id,
+            &ForkSession { ids, metadata, idle, epoch, priority, ..ForkSession::default() },
+        )
         .await;
     let forks = result.with_context(|| format!("cannot fork session {id}"))?;
     for (id, error) in &forks.start_errors {

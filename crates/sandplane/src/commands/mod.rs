@@ -31,5 +31,6 @@ mod sim_scenario;
 pub(crate) mod snapshot;
 pub(crate) mod store;
 pub(crate) mod template;
+pub(crate) mod tenant;
 pub(crate) mod token;
 mod uploads;

@@ -10,8 +10,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use sandplane_client::{Client, ClientError, Device, Outcome};
 use sandplane_lifecycle::{
-    Destination, Epoch, HostId, NetworkPolicy, RollbackPolicy, SessionId, SessionState,
-    SnapshotName, TaggedName,
+    Destination, Epoch, HostId, NetworkPolicy, PriorityClass, RollbackPolicy, SessionId,
+    SessionState, SnapshotName, TaggedName,
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
@@ -24,6 +24,7 @@ use super::copy::{CopyArguments, copy_file};
 use super::exec::{ExecArguments, ShellArguments, run_exec, run_shell};
 use super::fork::{ForkArguments, fork_session};
 use super::history::show_history;
+use super::tenant::parse_priority;
 use super::uploads::show_upload_progress;
 use crate::RequestApplied;
 use crate::arguments::{ConnectionArguments, parse_duration, parse_exact_size, parse_size};
@@ -67,6 +68,9 @@ enum SessionCommand {
         /// `automatic` accepts in advance the loss of unsaved writes if the VM is lost [default: manual]
         #[arg(long, value_name = "POLICY", value_parser = parse_rollback_policy())]
         rollback_policy: Option<RollbackPolicy>,
+        /// `batch` yields to other sessions under load [default: the key's, or interactive]
+        #[arg(long, value_name = "CLASS", value_parser = parse_priority)]
+        priority: Option<PriorityClass>,
         #[command(flatten)]
         network: PolicyArguments,
     },
@@ -270,6 +274,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
             metadata,
             max_unsaved_age,
             rollback_policy,
+            priority,
             network,
         } => {
             let request = CreateSession {
@@ -282,6 +287,7 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
                 metadata: Some(metadata.into_iter().collect()),
                 max_unsaved_age_seconds: max_unsaved_age,
                 rollback_policy,
+                priority,
                 network: Some(network.into_policy()?),
             };
             let result = client.create_session(&request).await;

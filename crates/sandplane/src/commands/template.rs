@@ -11,7 +11,8 @@ use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_client::Client;
 use sandplane_lifecycle::{
-    InvalidName, SnapshotOrigin, TaggedName, TemplateName, TemplateTag, VmPlatform, VmSize,
+    InvalidName, ScopedName, SnapshotOrigin, TaggedName, TemplateName, TemplateTag, VmPlatform,
+    VmSize,
 };
 use sandplane_protocol::api::{Template, TemplateList};
 use sandplane_runtime::ObjectStore;
@@ -112,7 +113,7 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
     let client = connection.create_client()?;
     let print_list =
         |list: TemplateList| format.print_result(&list, format_templates(&list.templates));
-    let build = match command {
+    let mut build = match command {
         TemplateCommand::Build(build) => build,
         TemplateCommand::List => return print_list(client.get_template_list().await?),
         TemplateCommand::Tag { source, tags } => {
@@ -124,6 +125,7 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
             return print_list(list).context(crate::RequestApplied);
         }
     };
+    build.name.name = build.name.name.qualify(&connection.tenant.clone().unwrap_or_default())?;
     let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
     let geometry = Geometry { size, page_bytes: PAGE_BYTES };
     let s3_config = connection.read_s3_config(&build.s3)?;

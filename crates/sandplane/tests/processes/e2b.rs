@@ -1307,3 +1307,73 @@ async fn evicting_sandbox_of_a_stopped_host_is_not_reported_as_running() {
     let probe = Request::get(format!("{}/healthz", session.host_url.unwrap()));
     create_runtime().send(probe.body(Body::empty()).unwrap()).await.unwrap();
 }
+
+#[tokio::test]
+async fn keys_of_tenants_open_only_their_own_sandboxes_and_snapshots() {
+    let mut adapter = Adapter::start().await;
+    let cluster = &adapter.cluster;
+    let [north, south] = [("north", "--max-sessions 1"), ("south", "")].map(|(name, flags)| {
+        format!("e2b_{}", crate::tenants::create_tenant(cluster, name, flags).expose_secret())
+    });
+    let options = json!({ "templateID": "base" });
+    let create = async |adapter: &Adapter, key: &str, idempotency_key: &str| {
+        let headers = [("x-api-key", key), ("idempotency-key", idempotency_key)];
+        adapter.send_request("POST /sandboxes", &headers, options.clone()).await
+    };
+    create(&adapter, &north, "same").await.expect_error(401, "--gateway-key-file");
+    let gateway_key = cluster.run_cli("tenant create-key default --gateway").expect_text();
+    let state =
+        sandplane_e2b::AdapterState::default().with_gateway_key(gateway_key.trim().parse().ok());
+    let config = create_adapter_config(cluster);
+    adapter.router =
+        sandplane_e2b::create_router(create_runtime(), config, "test".into(), state).unwrap();
+
+    let call = async |key: &str, line: String, body: Value| {
+        adapter.send_request(&line, &[("x-api-key", key)], body).await
+    };
+    let sandbox = create(&adapter, &north, "same").await.expect_status(201);
+    let id = get_id(&sandbox);
+    assert_eq!(get_id(&create(&adapter, &north, "same").await.expect_status(201)), id);
+    create(&adapter, &north, "other").await.expect_error(429, "quota of 1 sessions");
+    adapter.call_agent("GET /health", &sandbox).await.expect_status(204);
+    call(&north, format!("POST /sandboxes/{id}/snapshots"), json!({ "name": "saved" }))
+        .await
+        .expect_status(201);
+    for key in [&south, &adapter.api_key] {
+        let mut own = create(&adapter, key, "same").await.expect_status(201);
+        let list = call(key, "GET /v2/sandboxes".into(), json!({})).await.expect_status(200);
+        assert_eq!(Vec::from_iter(list.as_array().unwrap().iter().map(get_id)), [get_id(&own)]);
+        for (method, suffix) in [
+            ("GET", ""),
+            ("POST", "/connect"),
+            ("POST", "/pause"),
+            ("POST", "/fork"),
+            ("POST", "/snapshots"),
+            ("DELETE", ""),
+        ] {
+            call(key, format!("{method} /sandboxes/{id}{suffix}"), json!({}))
+                .await
+                .expect_status(404);
+        }
+        call(key, "POST /sandboxes".into(), json!({ "templateID": "saved" }))
+            .await
+            .expect_status(404);
+        assert_eq!(
+            call(key, "GET /snapshots".into(), json!({})).await.expect_status(200),
+            json!([])
+        );
+        // Both sessions have the same id in their tenants.
+        own["sandboxID"] = sandbox["sandboxID"].clone();
+        adapter.call_agent("GET /health", &own).await.expect_status(401);
+    }
+    let line = format!("GET /snapshots?sandboxID={id}");
+    assert_eq!(
+        call(&north, line, json!({})).await.expect_status(200)[0]["snapshotID"],
+        "saved:default"
+    );
+    call(&north, format!("DELETE /sandboxes/{id}"), json!({})).await.expect_status(204);
+    let keys = adapter.cluster.run_cli("tenant list-keys north --json").expect_json();
+    let hash = keys["keys"][0]["hash"].as_str().unwrap();
+    adapter.cluster.run_cli(&format!("tenant revoke-key north {hash}")).expect_text();
+    call(&north, "GET /v2/sandboxes".into(), json!({})).await.expect_status(401);
+}

@@ -38,6 +38,7 @@ mod roll;
 mod rolling_upgrade;
 mod support;
 mod templates;
+mod tenants;
 mod tls;
 mod upgrade;
 mod verdicts;

@@ -2,7 +2,7 @@
 
 use sandplane_testpoint::HAS_PLANTED_BUGS;
 
-use crate::Invariant::{self, P1, P2, P3, P4, P5, Process};
+use crate::Invariant::{self, Isolation, P1, P2, P3, P4, P5, Process};
 
 /// A guard of the production code that `RunOptions::planted_bug` can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -219,6 +219,9 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r35_import_forgets_lenders", "testing/sim/tests/recovery/forks.rs"),
     expect_swarm("r35_snapshot_loses_template", P1, "template_object_deleted", 400),
     expect_swarm("r36_entry_takes_earlier_snapshot", P5, "fork_lacks_write", 100),
+    expect_swarm("r41_qualified_path_is_trusted", Isolation, "foreign_name_resolved", 100),
+    expect_swarm("r41_resume_ignores_quota", Isolation, "quota_exceeded", 200),
+    expect_swarm("r41_stale_replica_accepts_key", Isolation, "revoked_key_accepted", 400),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),

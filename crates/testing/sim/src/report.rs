@@ -25,6 +25,8 @@ pub enum Invariant {
     P4,
     /// A session never returns stale state.
     P5,
+    /// A tenant sees and uses only its own, within its quotas.
+    Isolation,
     /// All replicas apply the same commands.
     Consensus,
     /// No node panics, spins or exits without cause.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use sandplane_client::{Client, ClientConfig, Device};
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_lifecycle::{PriorityClass, SessionId, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_runtime::Body;
 use sandplane_sim::{Cluster, ClusterConfig, ClusterSimulation, Node, RunOptions};
@@ -162,4 +162,36 @@ fn admitted_duplicates_are_answered_and_exclude_no_other_resume() {
     let mut ids = vec!["s0".to_owned(); MAX_REQUESTS];
     ids.extend((1..MAX_REQUESTS).map(|index| format!("s{index}")));
     assert_eq!(send_resumes_during_outage(&ids), vec![(200, SessionState::Active); ids.len()]);
+}
+
+#[test]
+fn batch_creates_leave_half_of_the_waiting_slots_to_interactive_ones() {
+    let config = ClusterConfig { max_requests: MAX_REQUESTS, ..ClusterConfig::default() };
+    let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        create_session(cluster, "first", 1).await;
+        let (runtime, config) = (cluster.client_runtime(), cluster.create_client_config());
+        // Every create now waits for the archive.
+        let set_blocked = |is_blocked| {
+            for replica in cluster.list_replicas() {
+                cluster.store().set_blocked(cluster.get_machine(replica), is_blocked);
+            }
+        };
+        set_blocked(true);
+        let mut calls = Vec::new();
+        for (&priority, index) in PriorityClass::ALL.iter().flat_map(|class| (0..MAX_REQUESTS).map(move |index| (class, index))) {
+            let body = format!(
+                r#"{{"id": "{priority}-{index}", "priority": "{priority}", "memory_bytes": 4096, "disk_bytes": 4096}}"#
+            );
+            let request = http::Request::post(format!("{}/v1/sessions", config.coordinator_urls[0]))
+                .header("authorization", config.api_token.to_header_value());
+            let (request, sender) = (request.body(Body::from(body)).unwrap(), runtime.clone());
+            calls.push(runtime.spawn(async move { sender.send(request).await.unwrap().status().as_u16() }));
+            cluster.world().sleep(SECOND / 20).await;
+        }
+        set_blocked(false);
+        assert_eq!(join_all(calls).await, [[201; 4], [429; 4], [201; 4], [429; 4]].concat());
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
 }

@@ -1,13 +1,17 @@
-//! The roles of API tokens, and the routes that each opens.
+//! The roles of API tokens and keys, and the routes that each opens.
 
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
-use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet, get_bearer_token};
+use sandplane_lifecycle::{ApiKey, KeyHash, TENANT_SEPARATOR, TenantName};
+use sandplane_protocol::api::hash_api_key;
+use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Request, Response};
+use sandplane_testpoint::is_bug_planted;
 
 use crate::CoordinatorConfig;
+use crate::controllers::recovery::read_recovered_state;
 use crate::node::Node;
 
 /// The tokens of the HTTP API. Clones share the sets.
@@ -15,7 +19,7 @@ use crate::node::Node;
 pub struct ApiTokens {
     /// Open every route.
     pub operator: TokenSet,
-    /// Open the routes of sessions, and read the templates and the cluster's id.
+    /// Open the default tenant's sessions, and read the templates and the cluster's id.
     pub client: TokenSet,
     /// Open `/metrics`.
     pub metrics: TokenSet,
@@ -33,12 +37,14 @@ pub(super) enum Role {
     Metrics,
     Node,
     Host,
+    /// Only required: a client, unless its tenant is the default one, whose templates are public.
+    TemplateOwner,
 }
 
 impl Role {
     fn get_name(self) -> &'static str {
         match self {
-            Self::Operator => "operator",
+            Self::Operator | Self::TemplateOwner => "operator",
             Self::Client => "client",
             Self::Metrics => "metrics",
             Self::Node => "node",
@@ -47,27 +53,74 @@ impl Role {
     }
 }
 
-/// The authenticated sender of an API request. A handler can extract it as an `Extension`.
-#[derive(Clone, Copy)]
+/// The authenticated sender of an API request.
+#[derive(Clone)]
 pub(super) struct Principal {
     role: Role,
+    /// The owner of all that it sees. An operator who names no tenant sees everything, by qualified names.
+    pub(super) tenant: Option<TenantName>,
+    pub(super) key: Option<(KeyHash, Arc<ApiKey>)>,
+}
+
+fn reject_token() -> ApiError {
+    ErrorCode::Unauthenticated.with_message("the bearer token is not valid")
 }
 
 impl Principal {
-    fn authenticate_request(
-        config: &CoordinatorConfig,
-        request: &Request,
-    ) -> Result<Self, ApiError> {
-        let presented = get_bearer_token(request.headers())?;
-        let node_tokens = &config.replica.node_tokens;
-        let role = (config.api_tokens.list_roles().into_iter().chain([(Role::Node, node_tokens)]))
-            .find_map(|(role, tokens)| tokens.contains(presented).then_some(role))
-            .or_else(|| node_tokens.find_host_token(presented).map(|_| Role::Host))
-            .ok_or_else(|| {
-                ErrorCode::Unauthenticated.with_message("the bearer token is not valid")
-            })?;
-        Ok(Self { role })
+    /// Identifies the holder of `presented`, which is a token, a key, or either after `TENANT~`. The key may
+    /// be revoked, until [`Self::confirm_key`] has succeeded.
+    pub(super) async fn authenticate(node: &Node, presented: &str) -> Result<Self, ApiError> {
+        let selection = (presented.split_once(TENANT_SEPARATOR))
+            .filter(|_| find_role(&node.config, presented).is_none())
+            .and_then(|(tenant, secret)| Some((tenant.parse::<TenantName>().ok()?, secret)));
+        let secret = selection.as_ref().map_or(presented, |(_, secret)| secret);
+        let mut principal = match find_role(&node.config, secret) {
+            Some(role) => {
+                Self { role, tenant: (role != Role::Operator).then(TenantName::default), key: None }
+            }
+            None => Self::find_key(node, hash_api_key(secret).ok_or_else(reject_token)?).await?,
+        };
+        if let Some((tenant, _)) = selection {
+            let is_gateway = principal.key.as_ref().is_some_and(|(_, key)| key.is_gateway);
+            if !is_gateway && principal.tenant.as_ref().is_some_and(|own| *own != tenant) {
+                return Err(ErrorCode::PermissionDenied.with_message(format_args!(
+                    "only an operator token or a gateway key can act as tenant {tenant}"
+                )));
+            }
+            principal.tenant = Some(tenant);
+        }
+        Ok(principal)
     }
+
+    async fn find_key(node: &Node, hash: KeyHash) -> Result<Self, ApiError> {
+        let key = match node.read(|state| state.get_key(&hash).cloned()) {
+            Some(key) => key,
+            // It may be newer than this replica's state.
+            None => {
+                node.check_caught_up()?;
+                let _permit = node.admission.key_lookups.admit_request()?;
+                let state = read_recovered_state(node).await?;
+                state.get_key(&hash).cloned().ok_or_else(reject_token)?
+            }
+        };
+        Ok(Self { role: Role::Client, tenant: Some(key.tenant.clone()), key: Some((hash, key)) })
+    }
+
+    /// Fails if its key was revoked before the request began, also on a replica that lags (R41).
+    pub(super) async fn confirm_key(&self, node: &Node) -> Result<(), ApiError> {
+        let Some((hash, _)) = &self.key else { return Ok(()) };
+        if is_bug_planted("r41_stale_replica_accepts_key") {
+            return Ok(());
+        }
+        read_recovered_state(node).await?.get_key(hash).map(drop).ok_or_else(reject_token)
+    }
+}
+
+fn find_role(config: &CoordinatorConfig, presented: &str) -> Option<Role> {
+    let node_tokens = &config.replica.node_tokens;
+    (config.api_tokens.list_roles().into_iter().chain([(Role::Node, node_tokens)]))
+        .find_map(|(role, tokens)| tokens.contains(presented).then_some(role))
+        .or_else(|| node_tokens.find_host_token(presented).map(|_| Role::Host))
 }
 
 impl ApiTokens {
@@ -114,27 +167,30 @@ pub(super) async fn require_role(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    authorize_request(&node.config, required_role, &mut request)?;
+    authorize_request(required_role, &mut request)?.confirm_key(&node).await?;
     Ok(next.run(request).await)
 }
 
-/// Fails unless `request` has a token of `required_role` or of an operator. Otherwise adds its
-/// [`Principal`] to its extensions.
+/// Returns the sender of `request`, if that has `required_role` or is an operator.
 pub(super) fn authorize_request(
-    config: &CoordinatorConfig,
     required_role: Role,
     request: &mut Request,
-) -> Result<(), ApiError> {
-    let principal @ Principal { role } = Principal::authenticate_request(config, request)?;
-    if role != required_role && role != Role::Operator {
+) -> Result<Principal, ApiError> {
+    let authentication = request.extensions_mut().remove::<Result<Principal, ApiError>>();
+    let principal = authentication.ok_or_else(reject_token)??;
+    let has_own_templates = principal.tenant.as_ref().is_some_and(|tenant| !tenant.is_default());
+    let required_role = match required_role {
+        Role::TemplateOwner if has_own_templates => Role::Client,
+        role => role,
+    };
+    if principal.role != required_role && principal.role != Role::Operator {
         return Err(ErrorCode::PermissionDenied.with_message(format_args!(
             "{} {} requires a token of the {} role, but the bearer token is a {} token",
             request.method(),
             request.uri().path(),
             required_role.get_name(),
-            role.get_name(),
+            principal.role.get_name(),
         )));
     }
-    request.extensions_mut().insert(principal);
-    Ok(())
+    Ok(principal)
 }

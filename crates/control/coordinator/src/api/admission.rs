@@ -12,13 +12,14 @@ use axum::middleware::Next;
 use http_body_util::BodyExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use sandplane_lifecycle::SessionId;
-use sandplane_protocol::{ApiError, RequestLimit};
+use sandplane_lifecycle::{PriorityClass, SessionId};
+use sandplane_protocol::{ApiError, ErrorCode, RequestLimit};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access::{Role, authorize_request};
+use super::scope::run_as;
 use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::node::Node;
@@ -35,6 +36,8 @@ tokio::task_local! {
 struct RequestSlots {
     permit: Option<OwnedSemaphorePermit>,
     waiter: Option<Waiter>,
+    /// Whether its permit is of the half that batch sessions cannot use.
+    is_class_busy: bool,
 }
 
 /// Numbers of refused requests, by class.
@@ -47,6 +50,9 @@ pub(crate) struct Admission {
     pub(super) session_requests: RequestClass,
     pub(super) operator_requests: RequestClass,
     pub(super) backups: RequestClass,
+    /// Reads for keys that the replica does not know. Anybody can cause them.
+    pub(super) key_lookups: RequestClass,
+    batch_refusal_count: Counter,
     pub(crate) waiters: Arc<Waiters>,
     pub(crate) refusal_counts: RefusalCounts,
 }
@@ -72,6 +78,8 @@ impl Admission {
             session_requests: create_class("session", compute_share(4), "session requests"),
             operator_requests: create_class("operator", compute_share(8), "operator requests"),
             backups: create_class("backup", MAX_CONCURRENT_BACKUPS, "backups"),
+            key_lookups: create_class("key", compute_share(8), "lookups of unknown keys"),
+            batch_refusal_count: get_counter("batch"),
             waiters: Waiters::new(config.max_requests, get_counter("waiting")),
             refusal_counts,
         }
@@ -102,17 +110,40 @@ pub(super) async fn require_permit(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (node, role, class) = &*state;
-    authorize_request(&node.config, *role, &mut request)?;
+    let principal = authorize_request(*role, &mut request)?;
     let permit = node.check_caught_up().and_then(|()| class.admit_request());
     if permit.is_err() && class.is_resume {
         node.resume_times.failure_count.inc();
     }
-    let slots = RequestSlots { permit: Some(permit?), waiter: None };
-    Ok(REQUEST_SLOTS.scope(RefCell::new(slots), next.run(request)).await)
+    let slots = RequestSlots {
+        permit: Some(permit?),
+        waiter: None,
+        is_class_busy: class.limit.is_half_exceeded(),
+    };
+    principal.confirm_key(node).await?;
+    Ok(REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await)
 }
 
 fn with_slots<T>(access: impl FnOnce(&mut RequestSlots) -> T) -> T {
     REQUEST_SLOTS.with(|slots| access(&mut slots.borrow_mut()))
+}
+
+/// Gives `overloaded` to a batch session's request that has yet to reserve a wait, once half of its class's
+/// permits or of the waiters' slots are taken.
+pub(super) fn check_priority_class(
+    node: &Node,
+    get_class: impl FnOnce() -> Option<PriorityClass>,
+) -> Result<(), ApiError> {
+    let is_busy = with_slots(|slots| {
+        slots.waiter.is_none() && (slots.is_class_busy || node.admission.waiters.is_half_full())
+    });
+    if is_busy && get_class() == Some(PriorityClass::Batch) {
+        node.admission.batch_refusal_count.inc();
+        return Err(ErrorCode::Overloaded.with_message(
+            "batch sessions are refused while half of the request limits are in use",
+        ));
+    }
+    Ok(())
 }
 
 /// Takes the slot in which the calling request will wait for `id`, or gives `overloaded`.
@@ -121,6 +152,7 @@ pub(super) fn reserve_wait(
     id: &SessionId,
     priority: Priority,
 ) -> Result<(), ApiError> {
+    check_priority_class(node, || node.read(|state| Some(state.get_session(id)?.get_priority())))?;
     with_slots(|slots| {
         match &slots.waiter {
             Some(waiter) => waiter.set_priority(priority),

@@ -8,8 +8,8 @@ use axum::extract::{Path, State};
 use hex::FromHex;
 use http::StatusCode;
 use sandplane_lifecycle::{
-    CatalogCommand, ClusterState, ManifestDigest, SnapshotOrigin, SnapshotRef, Template,
-    TemplateName, VmSize,
+    CatalogCommand, ClusterState, ManifestDigest, ScopedName, SnapshotOrigin, SnapshotRef,
+    Template, TemplateName, VmSize,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::server::encode_metrics;
@@ -18,6 +18,7 @@ use sandplane_runtime::Response;
 
 use super::commit;
 use super::conversions::to_api_error;
+use super::scope::{get_tenant, qualify_name, to_visible_name};
 use crate::controllers::recovery::store_binding::has_unchecked_address;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
 use crate::controllers::recovery::wait_for_engine;
@@ -29,7 +30,7 @@ use crate::node::Node;
 /// repeats all of them, so a store that needs longer than this registers no template.
 const TEMPLATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(150);
 
-/// List the builds of all templates.
+/// List the builds of the public templates and of the caller's own.
 #[utoipa::path(
     get, path = "/v1/templates",
     responses((status = 200, description = "The templates", body = api::TemplateList), (status = "default", description = "Error", body = ApiError))
@@ -41,11 +42,19 @@ pub(super) async fn list_templates(
 }
 
 fn to_template_list(state: &ClusterState) -> api::TemplateList {
+    let is_visible = |build: &&Template| {
+        let (name, Some(tenant)) = (build.get_upload().0, get_tenant()) else { return true };
+        // A tenant's template hides the public one of its name.
+        let is_hidden = || name.qualify(&tenant).is_ok_and(|own| !state.get_tags(&own).is_empty());
+        name.get_tenant() == tenant || (name.get_tenant().is_default() && !is_hidden())
+    };
     let describe_build = |build: &Template| {
         let template = api::Template::from_snapshot(&build.snapshot, build.size)?;
-        Some(api::Template { tags: state.list_build_tags(build), ..template })
+        let name = to_visible_name(&template.name);
+        Some(api::Template { name, tags: state.list_build_tags(build), ..template })
     };
-    let mut templates: Vec<_> = state.templates().filter_map(describe_build).collect();
+    let mut templates: Vec<_> =
+        state.templates().filter(is_visible).filter_map(describe_build).collect();
     templates.sort_by(|left, right| left.name.cmp(&right.name));
     api::TemplateList { templates, generation: state.get_tag_generation() }
 }
@@ -60,6 +69,17 @@ pub(super) async fn update_tags(
     Checked(Path(name)): Checked<Path<TemplateName>>,
     JsonBody(request): JsonBody<api::UpdateTags>,
 ) -> Result<Json<api::TemplateList>, ApiError> {
+    let check_owner = |state: &ClusterState| {
+        let has_build = |name| state.templates().any(|build| build.get_upload().0 == name);
+        if !has_build(&name) && has_build(&name.to_unqualified()) {
+            return Err(ErrorCode::PermissionDenied.with_message(format_args!(
+                "template {} is public, so only an operator can change it",
+                name.to_unqualified()
+            )));
+        }
+        Ok(())
+    };
+    node.read_linearizable(check_owner).await??;
     commit(&node, CatalogCommand::UpdateTags(name, request.generation, request.tags)).await?;
     Ok(Json(node.read(to_template_list)))
 }
@@ -80,12 +100,13 @@ pub(super) async fn add_template(
     let hash = FromHex::from_hex(&request.manifest_hash).map_err(|error| {
         ErrorCode::InvalidRequest.with_message(format_args!("invalid manifest_hash: {error}"))
     })?;
+    let name = qualify_name(&request.name)?;
     let template = Template {
-        name: request.name.clone(),
+        name: name.clone(),
         size: VmSize { memory_bytes: request.memory_bytes, disk_bytes: request.disk_bytes },
         snapshot: SnapshotRef {
             origin: SnapshotOrigin::Template {
-                name: request.name.clone(),
+                name,
                 upload_id: request.upload_id,
                 platform: request.platform.clone(),
             },

@@ -6,6 +6,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::{ApiError, ErrorCode, api, issue_binding_token};
 
+use super::scope::to_visible_name;
 use crate::node::Node;
 
 pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
@@ -14,21 +15,26 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::UnknownHost(_)
         | Refusal::UnknownTemplate(_)
         | Refusal::UnknownTag(..)
+        | Refusal::UnknownTenant(_)
+        | Refusal::UnknownKey(..)
         | Refusal::UnknownBuild(..)
         | Refusal::UnknownSnapshot(_) => ErrorCode::NotFound,
-        Refusal::SessionExists(_) | Refusal::TemplateExists(_) | Refusal::SnapshotExists(_) => {
-            ErrorCode::AlreadyExists
-        }
+        Refusal::SessionExists(_)
+        | Refusal::KeyExists(_)
+        | Refusal::TemplateExists(_)
+        | Refusal::SnapshotExists(_) => ErrorCode::AlreadyExists,
         Refusal::InvalidSize(_) | Refusal::OutOfRange(_) => ErrorCode::InvalidRequest,
         Refusal::StaleEpoch { .. }
         | Refusal::StaleGeneration { .. }
         | Refusal::StaleIncarnation { .. }
+        | Refusal::StaleTenant(..)
         | Refusal::LaterEviction(_)
         | Refusal::StaleObservation => ErrorCode::StaleEpoch,
         Refusal::RollbackRequired(_) => ErrorCode::RollbackRequired,
         Refusal::NothingSaved
         | Refusal::InvalidState(_)
         | Refusal::NotMigratable(_)
+        | Refusal::TenantInUse(_)
         | Refusal::EpochAlarm
         | Refusal::LogLost
         | Refusal::UploadAbandoned(_)
@@ -36,6 +42,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::UnsupportedRules(..)
         | Refusal::HostNotLost(_)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
+        Refusal::QuotaExceeded(_) => ErrorCode::QuotaExceeded,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
         Refusal::AwaitingDrain
@@ -90,7 +97,7 @@ pub(super) fn describe_session(
 fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::Session {
     let spec = session.spec();
     api::Session {
-        id: session.id().clone(),
+        id: to_visible_name(session.id()),
         state: session.state(),
         epoch: session.epoch(),
         binding: create_binding(node, state, session),
@@ -117,10 +124,12 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
             .host()
             .filter(|_| session.state() == SessionState::Evicting)
             .and_then(|id| Some(state.get_host(id)?.url().to_string())),
-        template: spec.template.as_ref().map(|build| build.get_upload().0.clone()),
+        template: spec.template.as_ref().map(|build| to_visible_name(build.get_upload().0)),
         platform: spec.get_platform().cloned(),
-        parent: session.get_source().map(|source| source.parent.clone()),
-        snapshot: session.get_source().and_then(|source| source.snapshot.clone()),
+        parent: session.get_source().map(|source| to_visible_name(&source.parent)),
+        snapshot: session
+            .get_source()
+            .and_then(|source| source.snapshot.as_ref().map(to_visible_name)),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,
         idle_timeout_seconds: session.idle_timeout().map(|timeout| timeout.as_secs()),
@@ -135,6 +144,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
             .and_then(|time| jiff::Timestamp::from_millisecond(time).ok()),
         network: session.network().get_policy().clone(),
         network_generation: session.network().generation,
+        priority: session.get_priority(),
         metadata: spec.metadata.clone(),
     }
 }

@@ -16,6 +16,7 @@ use sandplane_snapshot::check_listable_name;
 use super::checkpoint::{save_for_entry, to_entry_error};
 use super::conversions::{is_idle_before_archive, to_api_error};
 use super::resume::{ResumeError, ResumeRequest, resume};
+use super::scope::{qualify_name, to_visible_name};
 use super::sessions::{check_metadata_size, read_after_commit};
 use super::wait::wait_for_archived_save;
 use crate::controllers::recovery::read_recovered_state;
@@ -39,8 +40,9 @@ const MAX_CONCURRENT_STARTS: usize = 128;
 pub(super) async fn fork_session(
     State(node): State<Arc<Node>>,
     Checked(Path(parent)): Checked<Path<SessionId>>,
-    JsonBody(request): JsonBody<api::ForkSession>,
+    JsonBody(mut request): JsonBody<api::ForkSession>,
 ) -> Result<(StatusCode, Json<api::Forks>), ApiError> {
+    request.ids = request.ids.iter().map(qualify_name).collect::<Result<_, _>>()?;
     request.metadata.iter().try_for_each(check_metadata_size)?;
     for id in &request.ids {
         check_listable_name(id.as_str())
@@ -48,7 +50,9 @@ pub(super) async fn fork_session(
     }
     let is_new = create_children(&node, &parent, &request).await?;
     let started_ids = if request.idle { Vec::new() } else { request.ids.clone() };
-    let start = async |id: SessionId| start_child(&node, &id).await.err().map(|error| (id, error));
+    let start = async |id: SessionId| {
+        start_child(&node, &id).await.err().map(|error| (to_visible_name(&id), error))
+    };
     let results = stream::iter(started_ids).map(start).buffer_unordered(MAX_CONCURRENT_STARTS);
     let start_errors = results.collect::<Vec<_>>().boxed().await.into_iter().flatten().collect();
     let mut sessions = Vec::new();
@@ -65,7 +69,7 @@ async fn create_children(
     parent: &SessionId,
     request: &api::ForkSession,
 ) -> Result<bool, ApiError> {
-    let api::ForkSession { ids, metadata, epoch, .. } = request.clone();
+    let api::ForkSession { ids, metadata, epoch, priority, .. } = request.clone();
     let is_repeat =
         || node.read(|state| state.is_repeated_fork(parent, &ids)).map_err(to_api_error);
     let state = read_recovered_state(node).await?;
@@ -85,7 +89,8 @@ async fn create_children(
     };
     let (lookup_index, point) = try_join(lookups, save_for_entry(node, parent, epoch)).await?;
     let idle_timeout = request.idle_timeout_seconds.map(Duration::from_secs);
-    let request = ForkRequest { point, ids: ids.clone(), metadata, lookup_index, idle_timeout };
+    let request =
+        ForkRequest { point, ids: ids.clone(), metadata, lookup_index, idle_timeout, priority };
     Ok(node.propose(CatalogCommand::Fork(request)).await?.map_err(to_entry_error)?.is_new)
 }
 

@@ -17,9 +17,11 @@ mod network;
 mod problems;
 mod resume;
 mod rollbacks;
+pub(crate) mod scope;
 mod sessions;
 mod snapshots;
 mod store;
+mod tenants;
 mod uploads;
 mod verification;
 pub(crate) mod wait;
@@ -59,6 +61,8 @@ use crate::node::Node;
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
+        tenants::get_own_tenant, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
+        tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
     )
 )]
 struct ApiDocument;
@@ -93,9 +97,15 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             get(snapshots::get_snapshot).delete(snapshots::delete_snapshot),
         )
         .route("/v1/templates", get(cluster::list_templates))
+        .route("/v1/tenant", get(tenants::get_own_tenant))
         .route("/v1/cluster", get(cluster::get_cluster))
         .route_layer(admit(Role::Client, &admission.session_requests))
         .merge(resume_routes)
+        .route(
+            "/v1/templates/{name}/tags",
+            post(cluster::update_tags)
+                .route_layer(admit(Role::TemplateOwner, &admission.session_requests)),
+        )
         .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
     let operator_routes = Router::new()
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
@@ -115,7 +125,13 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/zones/{zone}/confirm-lost", post(rollbacks::confirm_zone_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
-        .route("/v1/templates/{name}/tags", post(cluster::update_tags))
+        .route("/v1/tenants", get(tenants::list_tenants))
+        .route(
+            "/v1/tenants/{name}",
+            get(tenants::get_tenant).put(tenants::set_tenant).delete(tenants::delete_tenant),
+        )
+        .route("/v1/tenants/{name}/keys", get(tenants::list_keys))
+        .route("/v1/tenants/{name}/keys/{hash}", put(tenants::add_key).delete(tenants::revoke_key))
         .route_layer(admit(Role::Operator, &admission.operator_requests))
         .route(
             "/v1/backup",

@@ -17,12 +17,13 @@ use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
 use serde::de::DeserializeOwned;
 
-use super::admission::{begin_wait, reserve_wait};
+use super::admission::{begin_wait, check_priority_class, reserve_wait};
 use super::capacity::propose_vm_start;
 use super::checkpoint::wait_for_checkpoint;
 use super::commit;
 use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
 use super::resume::wait_for_binding;
+use super::scope::{get_key, get_tenant, qualify_name};
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
 use crate::controllers::recovery::read_recovered_state;
@@ -60,7 +61,12 @@ pub(super) async fn create_session(
         max_unsaved_age_seconds,
         rollback_policy,
         network,
+        priority,
     } = request;
+    // The state machine resolves `template` for the owner of `id`.
+    let (id, snapshot) = (qualify_name(&id)?, snapshot.as_ref().map(qualify_name).transpose()?);
+    let priority = priority.or(get_key().map(|key| key.priority)).unwrap_or_default();
+    let rollback_policy = rollback_policy.or(get_key().and_then(|key| key.rollback_policy));
     let metadata = metadata.unwrap_or_default();
     check_metadata_size(&metadata)?;
     if let Err(error) = check_listable_name(id.as_str())
@@ -81,8 +87,10 @@ pub(super) async fn create_session(
         rollback_policy,
         candidates: Vec::new(),
         network: network.unwrap_or_default(),
+        priority,
     };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
+        check_priority_class(&node, || Some(priority))?;
         reserve_wait(&node, &id, Priority::Restore)?;
     }
     let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;
@@ -184,7 +192,9 @@ pub(super) async fn list_sessions(
     let query: api::ListSessions = parse_list_query(&query.unwrap_or_default())?;
     let limit = resolve_page_size(query.limit)?;
     let state = read_recovered_state(&node).await?;
-    let mut matches = state.list_sessions(query.state, query.host.as_ref(), query.cursor.as_ref());
+    let (host, cursor) =
+        (query.host.as_ref(), query.cursor.as_ref().map(qualify_name).transpose()?);
+    let mut matches = state.list_tenant_sessions(get_tenant(), query.state, host, cursor);
     let sessions: Vec<_> = matches
         .by_ref()
         .take(limit)

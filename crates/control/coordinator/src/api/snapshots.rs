@@ -6,7 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
-    CallId, CatalogCommand, LogIndex, NamedSnapshot, Refusal, SessionId, SnapshotName,
+    CallId, CatalogCommand, LogIndex, NamedSnapshot, Refusal, ScopedName, SessionId, SnapshotName,
+    TenantName,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -14,6 +15,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use super::checkpoint::{save_for_entry, to_entry_error};
 use super::commit;
 use super::conversions::to_api_error;
+use super::scope::{get_tenant, qualify_name, to_visible_name};
 use super::sessions::{parse_list_query, resolve_page_size};
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::ARCHIVE_TIMEOUT;
@@ -34,7 +36,9 @@ pub(super) async fn create_snapshot(
     JsonBody(request): JsonBody<api::CreateSnapshot>,
 ) -> Result<(StatusCode, Json<api::Snapshot>), ApiError> {
     let api::CreateSnapshot { name, replace, request_id, epoch } = request;
+    let name = qualify_name(&name)?;
     let request_id = request_id.unwrap_or_else(|| CallId(node.runtime.random_u64()));
+    let request_id = qualify_request_id(request_id, &id.get_tenant());
     let is_repeat =
         read_recovered_state(&node).await?.is_repeated_snapshot(&name, request_id, replace);
     let mut is_new = false;
@@ -56,11 +60,17 @@ pub(super) async fn create_snapshot(
             "snapshot {name} was deleted or replaced during the request"
         ))
     })?;
-    if snapshot.session != id {
+    if snapshot.session != to_visible_name(&id) {
         return Err(to_api_error(Refusal::SnapshotExists(name)));
     }
     node.wait_for_archive(snapshot.generation, ARCHIVE_TIMEOUT).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(snapshot)))
+}
+
+/// Keeps the calls of two tenants apart, which share the list of deleted snapshots' calls.
+fn qualify_request_id(request_id: CallId, tenant: &TenantName) -> CallId {
+    let hash = blake3::hash(format!("{tenant}/{}", request_id.0).as_bytes());
+    CallId(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
 }
 
 /// Get a named snapshot.
@@ -90,11 +100,13 @@ pub(super) async fn list_snapshots(
     let api::ListSnapshots { session, limit, cursor } =
         parse_list_query(&query.unwrap_or_default())?;
     let limit = resolve_page_size(limit)?;
+    let session = session.as_ref().map(qualify_name).transpose()?;
+    let cursor = cursor.as_ref().map(qualify_name).transpose()?;
     let state = read_recovered_state(&node).await?;
     let is_match = |snapshot: &&NamedSnapshot| {
         session.as_ref().is_none_or(|id| snapshot.get_source().parent == *id)
     };
-    let matches = state.list_snapshots(cursor).filter(is_match);
+    let matches = state.list_tenant_snapshots(get_tenant(), cursor).filter(is_match);
     let mut snapshots: Vec<_> = matches.take(limit + 1).map(to_api_snapshot).collect();
     let has_more = snapshots.len() > limit;
     snapshots.truncate(limit);
@@ -134,10 +146,10 @@ pub(super) async fn delete_snapshot(
 fn to_api_snapshot(snapshot: &NamedSnapshot) -> api::Snapshot {
     let (source, spec) = (snapshot.get_source(), snapshot.get_spec());
     api::Snapshot {
-        name: snapshot.get_name().clone(),
+        name: to_visible_name(snapshot.get_name()),
         generation: source.entry,
-        session: source.parent.clone(),
-        template: spec.template.as_ref().map(|build| build.get_upload().0.clone()),
+        session: to_visible_name(&source.parent),
+        template: spec.template.as_ref().map(|build| to_visible_name(build.get_upload().0)),
         platform: spec.get_platform().cloned(),
         memory_bytes: spec.size.memory_bytes,
         disk_bytes: spec.size.disk_bytes,

@@ -77,6 +77,10 @@ impl Waiters {
         self.table.lock().entries.len()
     }
 
+    pub(super) fn is_half_full(&self) -> bool {
+        2 * self.count_waiters() >= self.max_count
+    }
+
     /// Like [`Self::add_waiter`], but it also takes the slots of its `priority`, or gives `overloaded`.
     pub(super) fn admit_waiter(
         self: &Arc<Self>,

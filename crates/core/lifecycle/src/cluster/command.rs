@@ -7,7 +7,7 @@ use crate::{
     ArchiveCommand, CatalogCommand, ClusterId, ClusterState, Effect, EventCause, HostCommand,
     IntegrityCommand, LegacyCommand, LogIndex, Outcome, PlacementCommand, RecoveryCommand,
     RecoveryPhase, Refusal, ResumeStage, RulesVersion, SessionCommand, SessionId, StoreCommand,
-    Term, legacy,
+    TenantCommand, Term, legacy,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -49,6 +49,9 @@ pub enum Command {
     /// Concerns the waits for the archived log.
     #[tag(74)]
     Archive(ArchiveCommand),
+    /// See [`TenantCommand`].
+    #[tag(80)]
+    Tenant(TenantCommand),
 }
 
 /// What [`ClusterState::apply`] must know about a subject's command before it applies it.
@@ -98,6 +101,7 @@ define_subjects! {
     Store(StoreCommand),
     Legacy(LegacyCommand),
     Archive(ArchiveCommand),
+    Tenant(TenantCommand),
 }
 
 impl Command {
@@ -138,6 +142,7 @@ impl Command {
             Self::Recovery(command) => command.apply(transaction),
             Self::Store(command) => command.apply(transaction),
             Self::Archive(command) => command.apply(transaction),
+            Self::Tenant(command) => command.apply(transaction),
             Self::Legacy(command) => command.apply(transaction),
         }
     }

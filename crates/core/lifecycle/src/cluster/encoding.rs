@@ -18,10 +18,10 @@ use super::session::records::StoredRecord;
 use super::session::tombstones::Removals;
 use super::{
     ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, archive,
-    catalog, recovery, store,
+    catalog, recovery, store, tenant,
 };
 use crate::legacy::placement::RebalancingBudget;
-use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, legacy};
+use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, Usage, legacy};
 
 /// The first value of the state. Format versions 2 to 4 have one of 0 to 3 there.
 const FORMAT_VERSION: u32 = 5;
@@ -65,6 +65,8 @@ pub(crate) struct Header {
     pub(crate) store: store::ClusterFields,
     #[tag(17)]
     pub(crate) archive: archive::ClusterFields,
+    #[tag(40)]
+    pub(crate) tenant: tenant::ClusterFields,
 }
 
 impl ClusterState {
@@ -104,6 +106,8 @@ impl ClusterState {
             recovery,
             store,
             archive,
+            tenant,
+            usage: _,
             host_ring: _,
             template_hosts: _,
             sessions: _,
@@ -135,6 +139,7 @@ impl ClusterState {
             recovery,
             store,
             archive,
+            tenant,
         }
     }
 
@@ -157,6 +162,7 @@ impl ClusterState {
             recovery: header.recovery,
             store: header.store,
             archive: header.archive,
+            tenant: header.tenant,
             ..Self::default()
         }
     }
@@ -171,6 +177,7 @@ impl ClusterState {
         mut parts: A,
     ) -> Result<Self, A::Error> {
         let mut state = Self::from_header(header);
+        state.reset_usage();
         let sessions = parts.next_element_seed(SessionLoader::<Record>(&mut state, PhantomData))?;
         sessions.ok_or_else(|| de::Error::missing_field("sessions"))?;
         state.rebuild_assignments().map_err(de::Error::custom)?;
@@ -281,6 +288,7 @@ impl<'de, Record: Deserialize<'de> + Into<StoredRecord>> Visitor<'de>
                 }
                 StoredRecord::Unindexed(id, spec, bytes) => {
                     let spec = state.shared_specs.share_spec(spec, &state.templates);
+                    state.usage.replace_usage(&id, Usage::ZERO, Usage::IDLE_SESSION);
                     state.sessions.insert_encoded(id, spec, bytes);
                     state.idle_count += 1;
                 }

@@ -16,6 +16,7 @@ pub(crate) mod recovery;
 mod rules;
 pub(crate) mod session;
 pub(crate) mod store;
+pub(crate) mod tenant;
 pub(crate) mod transaction;
 
 use std::ops::Bound;
@@ -107,6 +108,8 @@ pub struct ClusterState {
     recovery: recovery::ClusterFields,
     store: store::ClusterFields,
     archive: archive::ClusterFields,
+    tenant: tenant::ClusterFields,
+    usage: tenant::usage::UsageIndex,
 }
 
 impl ClusterState {

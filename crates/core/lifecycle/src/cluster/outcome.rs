@@ -3,9 +3,9 @@
 use sandplane_encoding::Numbered;
 
 use crate::{
-    Attempt, DeadReason, Epoch, Generation, HostId, Incarnation, LogIndex, ResumeStage,
-    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, TemplateTag, VmId,
-    VmPlatform,
+    Attempt, DeadReason, Epoch, Generation, HostId, Incarnation, KeyHash, LogIndex, ResumeStage,
+    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, TemplateTag, TenantName,
+    VmId, VmPlatform,
 };
 
 /// The result of a command.
@@ -29,7 +29,7 @@ pub struct Accepted {
 /// A command changed nothing.
 ///
 /// Each subject has a range of tags: sessions from 1, hosts from 101, the catalog from 201, placement
-/// from 301, integrity from 401, recovery from 501 and the store from 601.
+/// from 301, integrity from 401, recovery from 501, the store from 601 and tenants from 701.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered, thiserror::Error)]
 pub enum Refusal {
     /// No such session.
@@ -206,6 +206,30 @@ pub enum Refusal {
     #[error("the agent of host {0} does not support rules version {1}; upgrade it")]
     #[tag(105)]
     UnsupportedRules(HostId, u32),
+    /// No such tenant.
+    #[error("tenant {0} does not exist")]
+    #[tag(701)]
+    UnknownTenant(TenantName),
+    /// The expected generation is not the tenant's.
+    #[error("tenant {0} exists, and has generation {1}")]
+    #[tag(702)]
+    StaleTenant(TenantName, LogIndex),
+    /// The tenant cannot be deleted yet.
+    #[error("tenant {0} has sessions, snapshots or templates; delete them first")]
+    #[tag(703)]
+    TenantInUse(TenantName),
+    /// The tenant has no such key.
+    #[error("tenant {0} has no key {1}")]
+    #[tag(704)]
+    UnknownKey(TenantName, KeyHash),
+    /// The key cannot be added.
+    #[error("key {0} was revoked, or exists with other settings")]
+    #[tag(705)]
+    KeyExists(KeyHash),
+    /// The request would take a tenant above a quota.
+    #[error("{0}")]
+    #[tag(706)]
+    QuotaExceeded(String),
 }
 
 /// What a command changed, for the replica that applied it.

@@ -186,6 +186,7 @@ impl ClusterState {
         self.rollback_required_count -=
             usize::from(previous.is_some_and(Session::is_rollback_required));
         self.template_hosts.update(previous, session);
+        self.usage.update_session(previous, session);
         if let Some(key) = previous.and_then(Session::get_verification_key) {
             self.pending_verifications.remove(&key);
         }

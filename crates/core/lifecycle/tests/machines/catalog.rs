@@ -19,6 +19,7 @@ fn create_fork(point: &SavePoint, ids: &[&str]) -> CatalogCommand {
         metadata: None,
         lookup_index: None,
         idle_timeout: None,
+        priority: None,
     })
 }
 

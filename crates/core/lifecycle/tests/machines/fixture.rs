@@ -18,6 +18,7 @@ pub(crate) fn get_session_id() -> SessionId {
 pub(crate) fn create_request(id: &str) -> NewSession {
     NewSession {
         network: Default::default(),
+        priority: Default::default(),
         id: parse_name(id),
         template: None,
         snapshot: None,

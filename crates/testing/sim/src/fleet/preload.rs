@@ -181,6 +181,7 @@ impl Preloader {
         let (id, size) = (&session.id, session.geometry.size);
         self.apply(SessionCommand::Create(
             NewSession {
+                priority: Default::default(),
                 snapshot: None,
                 tag: None,
                 max_unsaved_age: None,

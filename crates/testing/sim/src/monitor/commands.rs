@@ -16,6 +16,7 @@ use super::catalog::get_entry_parent;
 use super::hosts::HostChange;
 use super::restore::restore_snapshot;
 use super::resumes::check_late_duplicate;
+use super::tenants::check_tenant;
 use super::truth::{SessionTruth, VerifiedSnapshot, VmTruth};
 use super::undisturbed::check_binding;
 use super::vms::{check_running_vms, find_assignment};
@@ -82,6 +83,7 @@ impl Monitor {
         state.archived_states.add_state(index, &state.committed);
         for id in &effect.sessions {
             self.report_result(Some(id), state.check_shown_snapshot(id));
+            self.report_result(Some(id), check_tenant(&previous_state, &state.committed, id));
         }
         self.report_result(None, state.releases.check_command(&previous_state, &state.committed));
         let host_result = match &host_command {

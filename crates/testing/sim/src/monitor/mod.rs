@@ -22,6 +22,7 @@ mod recovery;
 mod releases;
 mod restore;
 mod resumes;
+mod tenants;
 mod truth;
 mod undisturbed;
 mod vms;

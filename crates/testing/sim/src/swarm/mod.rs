@@ -17,6 +17,7 @@ mod network;
 mod restore;
 mod settings;
 mod settling;
+mod tenants;
 mod unattended;
 
 use std::time::Duration;
@@ -62,6 +63,8 @@ pub struct Plan {
     pub has_automatic_rollback: bool,
     /// The time between two migrations that an operator requests, if any.
     pub migration_interval: Option<Duration>,
+    /// Whether further clients have the keys of tenants, and the family belongs to one.
+    pub has_tenants: bool,
     /// Whether an operator drains all hosts once the sessions have settled.
     pub drains_all_hosts: bool,
     /// The faults.
@@ -114,7 +117,8 @@ impl Plan {
         let family = Family::new(self, cluster);
         let clients = join(
             join(join_all(self.spawn_clients(cluster, load)), family.run(self.duration)),
-            futures::future::join3(
+            futures::future::join4(
+                self.run_tenants(cluster),
                 self.update_network_policies(cluster),
                 automatic_rollback.run_load(),
                 self.migrate_sessions(cluster),
@@ -185,6 +189,7 @@ impl Plan {
 
     async fn prepare_cluster(&self, cluster: &Cluster) {
         cluster.wait_until_ready(STARTUP_TIMEOUT).await;
+        self.create_tenants(cluster).await;
         if let Some((name, extents)) = &self.load.template {
             cluster.add_template(name, self.load.size, extents).await.expect("no fault is active");
         }
@@ -211,8 +216,9 @@ impl Plan {
     /// Counts one upload and one restore of every session in use as pending.
     fn count_pending_bytes(&self) -> u64 {
         let size = self.load.size;
-        let session_count =
-            self.load.session_count + usize::from(self.has_family) * family::MAX_LIVE_SESSIONS;
+        let session_count = self.load.session_count
+            + usize::from(self.has_family) * family::MAX_LIVE_SESSIONS
+            + usize::from(self.has_tenants) * tenants::MAX_RUNNING_SESSIONS;
         2 * session_count as u64 * (size.memory_bytes + size.disk_bytes)
     }
 

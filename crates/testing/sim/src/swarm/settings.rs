@@ -15,7 +15,7 @@ use sandplane_throttle::{ByteSize, Latency, StoreProfile};
 use sandplane_workload::{Entropy, Extent, Fill, RandomLoadConfig};
 
 use super::faults::generate_faults;
-use super::{Plan, family};
+use super::{Plan, family, tenants};
 use crate::{ClusterConfig, Node};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(45);
@@ -31,6 +31,8 @@ const FAMILY_STREAM: u64 = 35_000;
 const PRESSURE_STREAM: u64 = 37_000;
 /// The stream of random numbers for the settings of pins.
 const PIN_STREAM: u64 = 30_000;
+/// The stream of random numbers that decides whether there are tenants.
+const TENANT_STREAM: u64 = 41_000;
 /// Clock rate error in the runs that break the drift bound.
 const UNBOUNDED_DRIFT_PPM: i32 = 400_000;
 
@@ -68,10 +70,13 @@ impl Plan {
         // The surviving hosts have room for every session, and for one rollback.
         let max_vms =
             load.session_count.div_ceil(host_count - dead_host_count) + rng.draw_one(&[1, 2, 16]);
-        let has_family = draw_family(seed);
-        cluster.capacity.max_vms =
-            (max_vms + usize::from(has_family) * family::MAX_VM_COUNT) as u32;
-        if !has_family {
+        let has_family = draw_feature(seed, FAMILY_STREAM, 0.25);
+        let has_tenants = draw_feature(seed, TENANT_STREAM, 0.2);
+        cluster.capacity.max_vms = (max_vms
+            + usize::from(has_family) * family::MAX_VM_COUNT
+            + usize::from(has_tenants) * tenants::MAX_VM_COUNT)
+            as u32;
+        if !has_family && !has_tenants {
             add_capacity_pressure(seed, &mut cluster, load.session_count / host_count);
         }
         let has_automatic_rollback = seed % AUTOMATIC_ROLLBACK_SEED_INTERVAL == 1;
@@ -86,6 +91,7 @@ impl Plan {
             has_family,
             has_automatic_rollback,
             migration_interval: None,
+            has_tenants,
             client_count: rng.random_range(1..=5),
             client_timeout: rng.draw_millis(500..=16_000),
             duration: FAULT_PHASE_DURATION,
@@ -189,10 +195,10 @@ fn add_capacity_pressure(seed: u64, config: &mut ClusterConfig, session_share: u
     }
 }
 
-fn draw_family(seed: u64) -> bool {
+fn draw_feature(seed: u64, stream: u64, probability: f64) -> bool {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    rng.set_stream(FAMILY_STREAM);
-    rng.random_bool(0.25)
+    rng.set_stream(stream);
+    rng.random_bool(probability)
 }
 
 /// Draws from its own stream, so that the other settings of `seed` do not depend on it.

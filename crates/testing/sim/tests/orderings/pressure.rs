@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sandplane_client::ClientConfig;
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_lifecycle::{PriorityClass, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::CreateSession;
 use sandplane_sim::ClusterConfig;
@@ -60,6 +60,19 @@ fn request_without_a_host_waits_for_the_eviction_of_the_least_recently_used_vm()
         script.sleep(PRESSURE_IDLE_TIME).await;
         script.resume_session(None).await;
         script.check_contents(2).await;
+    });
+}
+
+#[test]
+fn batch_session_is_evicted_before_an_interactive_one_that_was_used_earlier() {
+    run_script(&create_tight_config(1, 2), &["EvictEarly"], async |script| {
+        script.sleep(Duration::from_secs(2)).await;
+        let priority = Some(PriorityClass::Batch);
+        let request = CreateSession { priority, ..script.build_other_request("batch") };
+        script.client.create_session(&request).await.unwrap();
+        script.sleep(PRESSURE_IDLE_TIME * 2).await;
+        script.create_other_session("a").await;
+        assert_eq!(script.list_active_sessions(&["a", "batch", "s"]), ["a", "s"]);
     });
 }
 

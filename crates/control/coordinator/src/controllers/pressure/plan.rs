@@ -29,7 +29,7 @@ impl Victim {
 
     /// The lowest is evicted first.
     fn get_rank(&self) -> impl Ord + use<> {
-        Reverse(self.idle_time)
+        (self.session.get_priority(), Reverse(self.idle_time))
     }
 }
 

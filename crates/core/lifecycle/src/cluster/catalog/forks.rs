@@ -10,10 +10,11 @@ use std::time::Duration;
 use sandplane_encoding::Numbered;
 
 use crate::cluster::session::transitions::validate_idle_timeout;
+use crate::cluster::tenant::check_same_tenant;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, DeadReason, LogIndex, Refusal, SavePoint, Session, SessionId, SessionState,
-    SnapshotId,
+    ClusterState, DeadReason, LogIndex, PriorityClass, Refusal, SavePoint, Session, SessionId,
+    SessionState, SnapshotId, Usage,
 };
 
 /// Parameters of [`crate::CatalogCommand::Fork`].
@@ -34,6 +35,9 @@ pub struct ForkRequest {
     /// Their idle timeout, if not the parent's.
     #[tag(5)]
     pub idle_timeout: Option<Duration>,
+    /// Their class, if not the parent's.
+    #[tag(40)]
+    pub priority: Option<PriorityClass>,
 }
 
 impl ForkRequest {
@@ -83,8 +87,11 @@ impl ClusterState {
 
 impl Transaction<'_> {
     pub(super) fn fork_session(&mut self, request: ForkRequest) -> Result<(), Refusal> {
-        let ForkRequest { point, ids, metadata, lookup_index, idle_timeout } = request;
+        let ForkRequest { point, ids, metadata, lookup_index, idle_timeout, priority } = request;
         validate_idle_timeout(idle_timeout)?;
+        for id in &ids {
+            check_same_tenant(id, &point.session, Refusal::UnknownSession)?;
+        }
         ids.iter().try_for_each(|id| self.state.check_lookup(id, lookup_index))?;
         if self.state.is_repeated_fork(&point.session, &ids)? {
             self.accepted.is_new = false;
@@ -98,6 +105,7 @@ impl Transaction<'_> {
             return Err(Refusal::EpochAlarm);
         }
         let parent = self.state.require_session(&point.session)?;
+        self.state.check_quotas(&parent.id, Usage { sessions: ids.len() as u64, ..Usage::ZERO })?;
         let mut inheritance = self.add_entry(&point, None)?;
         if let Some(metadata) = metadata {
             Arc::make_mut(&mut inheritance.spec).metadata = metadata;
@@ -111,6 +119,7 @@ impl Transaction<'_> {
             child.extension_mut().max_unsaved_age = parent.max_unsaved_age();
             child.set_rollback_policy(parent.rollback_policy());
             child.set_initial_policy(parent.network().get_policy().clone());
+            child.set_priority(priority.unwrap_or(parent.get_priority()));
             self.store_session(child);
         }
         Ok(())

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use sandplane_encoding::Numbered;
 
 use super::entries::Inheritance;
+use crate::cluster::tenant::check_same_tenant;
 use crate::cluster::transaction::Transaction;
 use crate::{
     CallId, ClusterState, LogIndex, NewSession, Refusal, SavePoint, SessionSpec, SnapshotName,
-    SnapshotRef, Source, VmSize,
+    SnapshotRef, Source, Usage, VmSize,
 };
 
 /// A late duplicate of a create is refused until this many other snapshots have been deleted.
@@ -96,6 +97,9 @@ impl ClusterState {
         request: &NewSession,
     ) -> Result<Option<Arc<SessionSpec>>, Refusal> {
         let name = request.snapshot.as_ref();
+        if let Some(name) = name {
+            check_same_tenant(&request.id, name, Refusal::UnknownSnapshot)?;
+        }
         let Some(existing) = self.get_session(&request.id) else {
             let snapshot = name.map(|name| self.require_snapshot(name)).transpose()?;
             return Ok(snapshot.map(|snapshot| snapshot.inheritance.spec.clone()));
@@ -131,9 +135,13 @@ impl Transaction<'_> {
         request_id: CallId,
         replace: bool,
     ) -> Result<(), Refusal> {
+        check_same_tenant(&point.session, &name, Refusal::UnknownSnapshot)?;
         if self.state.is_repeated_snapshot(&name, request_id, replace)? {
             self.accepted.is_new = false;
             return Ok(());
+        }
+        if !self.state.catalog.snapshot_names.contains_key(&name) {
+            self.state.check_quotas(&point.session, Usage::SNAPSHOT)?;
         }
         let mut inheritance = self.add_entry(point, Some(name.clone()))?;
         if let Some(&replaced_id) = self.state.catalog.snapshot_names.get(&name) {
@@ -141,6 +149,7 @@ impl Transaction<'_> {
         }
         // The labels are erased with their session.
         Arc::make_mut(&mut inheritance.spec).metadata = BTreeMap::new();
+        self.state.usage.replace_usage(&name, Usage::ZERO, Usage::SNAPSHOT);
         let (id, catalog) = (inheritance.source.entry, &mut self.state.catalog);
         catalog.snapshot_names.insert(name.clone(), id);
         catalog.entries[&id].named_snapshot =
@@ -160,6 +169,7 @@ impl Transaction<'_> {
         if catalog.deleted_snapshot_requests.len() > MAX_DELETED_REQUESTS {
             catalog.deleted_snapshot_requests.pop_front();
         }
+        self.state.usage.replace_usage(name, Usage::SNAPSHOT, Usage::ZERO);
         self.reexamine_entry(id);
     }
 }

@@ -11,8 +11,8 @@ use sandplane_testpoint::is_bug_planted;
 use crate::cluster::session::transitions::validate_size;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Generation, NewSession, Refusal, Session, SessionSpec, Template, TemplateName,
-    TemplateTag,
+    ClusterState, Generation, NewSession, Refusal, ScopedName, Session, SessionSpec, Template,
+    TemplateName, TemplateTag, TenantName,
 };
 
 const MAX_TAGS_PER_TEMPLATE: usize = 1000;
@@ -81,13 +81,21 @@ impl ClusterState {
             };
         };
         let tag = request.tag.clone().unwrap_or_default();
+        let tenant = request.id.get_tenant();
+        if ![TenantName::default(), tenant.clone()].contains(&name.get_tenant()) {
+            return Err(Refusal::UnknownTemplate(name.clone()));
+        }
+        let own_name = name.qualify(&tenant).ok();
         if let Some(existing) = self.get_session(&request.id).filter(|_| self.has_version5_rules())
             && let Some(build) = &existing.spec.template
-            && (build.get_upload().0, &existing.get_template_tag()) == (name, &tag)
+            && [Some(name), own_name.as_ref()].contains(&Some(build.get_upload().0))
+            && existing.get_template_tag() == tag
         {
             return Ok(Some(build.clone()));
         }
-        let tags = self.get_tags(name);
+        // A tenant's template hides the public one of its name.
+        let own_tags = own_name.map(|name| self.get_tags(&name)).filter(|tags| !tags.is_empty());
+        let tags = own_tags.unwrap_or_else(|| self.get_tags(name));
         match tags.get(&tag).and_then(|build| self.templates.get(build)) {
             Some(build) => Ok(Some(build.clone())),
             None if tags.is_empty() => Err(Refusal::UnknownTemplate(name.clone())),
@@ -127,6 +135,7 @@ impl Transaction<'_> {
         validate_size(build.size)?;
         self.state.check_not_abandoned(&build)?;
         let (name, upload_id) = (build.get_upload().0.clone(), build.get_upload().1);
+        self.state.require_tenant(&name.get_tenant())?;
         if let Some(existing) = self.state.find_build(&name, upload_id) {
             if (existing.size, &existing.snapshot) != (build.size, &build.snapshot) {
                 return Err(Refusal::TemplateExists(name));
@@ -161,6 +170,7 @@ impl Transaction<'_> {
         changes: BTreeMap<TemplateTag, Option<u64>>,
     ) -> Result<(), Refusal> {
         self.state.check_tag_generation(generation)?;
+        self.state.require_tenant(&name.get_tenant())?;
         let mut tags = self.state.get_tags(&name);
         for (tag, upload_id) in changes {
             match upload_id {

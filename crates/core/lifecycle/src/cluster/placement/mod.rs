@@ -34,6 +34,7 @@ impl Transaction<'_> {
         if session.has_epoch_alarm() {
             return Err(Refusal::EpochAlarm);
         }
+        self.state.check_vm_quotas(session)?;
         if let Some(host) = &pinned_host {
             self.state.require_host(host)?;
         }

@@ -49,6 +49,7 @@ impl ClusterState {
         (self.rollback_required_count, self.expiring_sessions) = Default::default();
         (self.pending_verifications, self.template_hosts, self.hidden_sessions) =
             Default::default();
+        self.reset_usage();
         for session in sessions.list_after(None) {
             self.insert_decoded_session(Arc::unwrap_or_clone(session));
         }

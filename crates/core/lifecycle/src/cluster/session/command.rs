@@ -10,8 +10,8 @@ use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
 use crate::{
     Candidate, ClusterState, Epoch, EventCause, Generation, HostId, LogIndex, NetworkPolicy,
-    RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId, SnapshotName,
-    TemplateName, TemplateTag,
+    PriorityClass, RecoveryPhase, Refusal, ResumeFence, RulesVersion, SessionId, SnapshotId,
+    SnapshotName, TemplateName, TemplateTag,
 };
 
 /// A command on sessions and their records.
@@ -273,6 +273,9 @@ pub struct NewSession {
     /// The tag of `template`, if not the default.
     #[tag(31)]
     pub tag: Option<TemplateTag>,
+    /// See [`crate::Session::get_priority`].
+    #[tag(40)]
+    pub priority: PriorityClass,
 }
 
 /// Parameters of [`SessionCommand::Resume`].

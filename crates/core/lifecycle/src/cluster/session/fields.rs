@@ -9,7 +9,7 @@ use super::drain::DeferredDrain;
 use super::expiry::SessionExpiry;
 use super::network::SessionNetwork;
 use crate::cluster::{archive, catalog, integrity, placement, recovery};
-use crate::{CallId, ExitReason, Generation, Incarnation, Session};
+use crate::{CallId, ExitReason, Generation, Incarnation, PriorityClass, Session};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub(crate) struct SessionExtension {
@@ -54,6 +54,8 @@ pub(crate) struct SessionExtension {
     pub(crate) catalog: catalog::SessionFields,
     #[tag(50)]
     pub(crate) migration: super::migration::SessionFields,
+    #[tag(40)]
+    pub(crate) priority: PriorityClass,
 }
 
 /// What hosts reported about the latest activated VM.

@@ -31,6 +31,7 @@ impl Transaction<'_> {
         let policy = request.network.clone();
         let candidates = std::mem::take(&mut request.candidates);
         let (snapshot, tag) = (request.snapshot.clone(), request.tag.clone());
+        let priority = request.priority;
         let spec = self.state.resolve_spec(request)?;
         if let Some(existing) = record.filter(Session::exists) {
             if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
@@ -43,6 +44,7 @@ impl Transaction<'_> {
         if let Some(name) = &snapshot {
             session.inherit(&self.state.require_snapshot(name)?.inheritance, self.index());
         }
+        session.set_priority(priority);
         session.set_template_tag(tag.unwrap_or_default());
         session.set_max_unsaved_age(max_unsaved_age)?;
         session.set_rollback_policy(rollback_policy);

@@ -16,7 +16,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientConfig, ClientError};
-use sandplane_lifecycle::{SessionId, SnapshotName, TemplateName, VmSize};
+use sandplane_lifecycle::{ScopedName, SessionId, SnapshotName, TemplateName, VmSize};
 use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession, Session};
 use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_testpoint::record_coverage;
@@ -24,6 +24,7 @@ use sandplane_workload::{Entropy, Extent, Fill};
 
 use self::model::{Contents, FamilyModel, MAX_WRITE_COUNT, WriteId};
 use super::Plan;
+use super::tenants::FAMILY_TENANT;
 use crate::Cluster;
 
 /// A family creates no session while it has this many.
@@ -72,6 +73,8 @@ pub(super) struct Family<'a> {
     client: Client,
     seed: u64,
     size: VmSize,
+    /// Starts each of its names: empty, or a tenant and the separator.
+    qualifier: String,
     /// Clients build and delete it at any time.
     template: TemplateName,
     /// `false`: the seed has no family.
@@ -93,12 +96,14 @@ impl<'a> Family<'a> {
             true => cluster.client_runtime(),
             false => crate::monitor::create_inline_runtime(),
         };
+        let qualifier = if plan.has_tenants { format!("{FAMILY_TENANT}~") } else { String::new() };
         Self {
             cluster,
             client: Client::new(runtime, config).expect("the URLs are valid"),
             seed: plan.seed,
             size: plan.load.size,
-            template: "family".parse().expect("the name is valid"),
+            template: format!("{qualifier}family").parse().expect("the name is valid"),
+            qualifier,
             is_enabled: plan.has_family,
             model: Mutex::default(),
         }
@@ -106,7 +111,7 @@ impl<'a> Family<'a> {
 
     /// Returns whether `id` is that of a family's session, which only the family may delete.
     pub(super) fn is_member(id: &SessionId) -> bool {
-        id.as_str().starts_with(NAME_PREFIX)
+        id.to_unqualified().as_str().starts_with(NAME_PREFIX)
     }
 
     /// Runs its clients for `duration`, and then cancels their requests.
@@ -193,7 +198,9 @@ impl<'a> Family<'a> {
     fn generate_name<T: std::str::FromStr<Err: std::fmt::Debug>>(&self) -> T {
         let mut model = self.model.lock();
         model.name_count += 1;
-        format!("{NAME_PREFIX}{}", model.name_count).parse().expect("the name is valid")
+        format!("{}{NAME_PREFIX}{}", self.qualifier, model.name_count)
+            .parse()
+            .expect("the name is valid")
     }
 
     /// Repeats an idempotent call until its outcome is known.

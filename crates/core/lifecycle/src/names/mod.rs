@@ -1,5 +1,7 @@
 //! Validated names. Each is safe as one segment of a path, a URL or an object key.
 
+mod scoped;
+
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -8,30 +10,77 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use self::scoped::DEFAULT_TENANT;
+pub(crate) use self::scoped::list_owned_items;
+pub use self::scoped::{ScopedName, TENANT_SEPARATOR};
 use crate::VmId;
 
 const MAX_NAME_LENGTH: usize = 128;
+const MAX_TENANT_LENGTH: usize = 20;
 
 /// A name is empty, too long or contains a forbidden character.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "invalid {kind} {value:?}: expected 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' or \
-     '.', starting with a letter or digit"
-)]
+#[error("invalid {kind} {value:?}: expected {expected}")]
 pub struct InvalidName {
     kind: &'static str,
     value: String,
+    expected: &'static str,
 }
 
-fn validate_name(kind: &'static str, value: &str) -> Result<(), InvalidName> {
-    let is_valid = value.len() <= MAX_NAME_LENGTH
-        && value.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && value.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    if is_valid {
-        return Ok(());
+/// The valid values of a kind of name.
+#[derive(Clone, Copy)]
+enum Syntax {
+    Plain,
+    /// A plain name, or `TENANT~NAME`. See [`ScopedName`].
+    Scoped,
+    /// With a port and a generated session id, it fits one DNS label.
+    Tenant,
+    Sha256,
+}
+
+impl Syntax {
+    fn matches(self, value: &str) -> bool {
+        let has_only = |is_allowed: fn(u8) -> bool| value.bytes().all(is_allowed);
+        match self {
+            Self::Plain => {
+                value.len() <= MAX_NAME_LENGTH
+                    && value.starts_with(|first: char| first.is_ascii_alphanumeric())
+                    && has_only(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+            }
+            Self::Scoped => match value.split_once(TENANT_SEPARATOR) {
+                Some((tenant, name)) => {
+                    value.len() <= MAX_NAME_LENGTH
+                        && tenant != DEFAULT_TENANT
+                        && Self::Tenant.matches(tenant)
+                        && Self::Plain.matches(name)
+                }
+                None => Self::Plain.matches(value),
+            },
+            Self::Tenant => {
+                (1..=MAX_TENANT_LENGTH).contains(&value.len())
+                    && value.trim_matches('-') == value
+                    && has_only(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+            }
+            Self::Sha256 => {
+                value.len() == 64 && has_only(|byte| matches!(byte, b'a'..=b'f' | b'0'..=b'9'))
+            }
+        }
     }
-    let value = value.chars().take(MAX_NAME_LENGTH + 1).collect();
-    Err(InvalidName { kind, value })
+
+    fn validate_name(self, kind: &'static str, value: &str) -> Result<(), InvalidName> {
+        if self.matches(value) {
+            return Ok(());
+        }
+        let expected = match self {
+            Self::Plain | Self::Scoped => {
+                "1 to 128 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit"
+            }
+            Self::Tenant => "1 to 20 lowercase ASCII letters, digits or inner '-'",
+            Self::Sha256 => "64 lowercase hexadecimal digits",
+        };
+        let value = value.chars().take(MAX_NAME_LENGTH + 1).collect();
+        Err(InvalidName { kind, value, expected })
+    }
 }
 
 /// Text that orders like `str`. Most comparisons need only the inline prefix, which saves a cache
@@ -97,7 +146,7 @@ impl Serialize for Text {
 }
 
 /// Decodes a name of the given kind without an intermediate `String`.
-struct NameVisitor(&'static str);
+struct NameVisitor(&'static str, Syntax);
 
 impl de::Visitor<'_> for NameVisitor {
     type Value = Text;
@@ -107,12 +156,12 @@ impl de::Visitor<'_> for NameVisitor {
     }
 
     fn visit_str<E: de::Error>(self, value: &str) -> Result<Text, E> {
-        validate_name(self.0, value).map(|()| Text::new(value)).map_err(E::custom)
+        self.1.validate_name(self.0, value).map(|()| Text::new(value)).map_err(E::custom)
     }
 }
 
 macro_rules! define_names {
-    ($($(#[$doc:meta])* $name:ident, $kind:literal;)*) => {$(
+    ($($(#[$doc:meta])* $name:ident, $kind:literal, $syntax:ident;)*) => {$(
         $(#[$doc])*
         #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
         pub struct $name(Text);
@@ -128,7 +177,7 @@ macro_rules! define_names {
             type Err = InvalidName;
 
             fn from_str(value: &str) -> Result<Self, InvalidName> {
-                validate_name($kind, value).map(|()| Self(Text::new(value)))
+                Syntax::$syntax.validate_name($kind, value).map(|()| Self(Text::new(value)))
             }
         }
 
@@ -142,7 +191,7 @@ macro_rules! define_names {
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str(NameVisitor($kind)).map(Self)
+                deserializer.deserialize_str(NameVisitor($kind, Syntax::$syntax)).map(Self)
             }
         }
 
@@ -162,22 +211,26 @@ macro_rules! define_names {
 
 define_names! {
     /// Name of a session, chosen by the client and never reused.
-    SessionId, "session id";
+    SessionId, "session id", Scoped;
     /// Name of a host, chosen by the operator.
-    HostId, "host id";
+    HostId, "host id", Plain;
     /// Names a group of hosts that can fail together.
-    Zone, "zone";
+    Zone, "zone", Plain;
     /// Name of a template, whose tags select its builds.
-    TemplateName, "template name";
+    TemplateName, "template name", Scoped;
     /// Selects one build of a template.
-    TemplateTag, "template tag";
+    TemplateTag, "template tag", Plain;
     /// Name of a snapshot in the catalog, chosen by the client.
-    SnapshotName, "snapshot name";
+    SnapshotName, "snapshot name", Scoped;
     /// A driver with the settings on which its device state depends, such as the machine type and
     /// the CPU model. See [`VmPlatform::can_run`]. The stand-in VM has none.
-    VmPlatform, "VM platform";
+    VmPlatform, "VM platform", Plain;
     /// Random name of a cluster, committed when it initializes.
-    ClusterId, "cluster id";
+    ClusterId, "cluster id", Plain;
+    /// Name of a tenant, chosen by the operator.
+    TenantName, "tenant name", Tenant;
+    /// The SHA-256 hash of an API key, which identifies the key.
+    KeyHash, "key hash", Sha256;
 }
 
 impl Default for TemplateTag {

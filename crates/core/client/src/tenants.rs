@@ -1,0 +1,81 @@
+//! Tenants and their keys.
+
+use std::sync::Arc;
+
+use http::Method;
+use sandplane_lifecycle::{KeyHash, TenantName};
+use sandplane_protocol::Token;
+use sandplane_protocol::api::{
+    ApiKey, DeleteTenant, KeyList, KeySettings, SetTenant, Tenant, TenantList,
+};
+
+use crate::exchange::{Request, decode_json};
+use crate::failover::Latency;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns a client that sends `api_token`, which opens `tenant`. It shares all else with this one.
+    #[must_use]
+    pub fn with_token(&self, api_token: Token, tenant: TenantName) -> Self {
+        let mut client = self.clone();
+        Arc::make_mut(&mut client.config).api_token = api_token;
+        client.watched_sessions.tenant = tenant;
+        client
+    }
+
+    /// Returns the tenant of this client's token.
+    pub async fn get_own_tenant(&self) -> Result<Tenant, ClientError> {
+        self.get_json("/v1/tenant".into(), &()).await
+    }
+
+    /// Returns a tenant.
+    pub async fn get_tenant(&self, name: &TenantName) -> Result<Tenant, ClientError> {
+        self.get_json(format!("/v1/tenants/{name}"), &()).await
+    }
+
+    /// Returns all tenants.
+    pub async fn list_tenants(&self) -> Result<TenantList, ClientError> {
+        self.get_json("/v1/tenants".into(), &()).await
+    }
+
+    /// Creates a tenant, or replaces its quotas.
+    pub async fn set_tenant(
+        &self,
+        name: &TenantName,
+        request: SetTenant,
+    ) -> Result<Tenant, ClientError> {
+        let request = Request::new(Method::PUT, format!("/v1/tenants/{name}")).with_json(&request);
+        decode_json(self.send_with_failover(&request, Latency::Store).await?)
+    }
+
+    /// Deletes the tenant that has `name` now, revokes its keys, and returns it.
+    pub async fn delete_tenant(&self, name: &TenantName) -> Result<Tenant, ClientError> {
+        let tenant = self.get_tenant(name).await?;
+        let request = Request::new(Method::DELETE, format!("/v1/tenants/{name}"))
+            .with_query(&DeleteTenant { generation: Some(tenant.generation) });
+        self.send_with_failover(&request, Latency::Store).await.map(|_| tenant)
+    }
+
+    /// Returns the keys of `tenant`.
+    pub async fn list_keys(&self, tenant: &TenantName) -> Result<KeyList, ClientError> {
+        self.get_json(format!("/v1/tenants/{tenant}/keys"), &()).await
+    }
+
+    /// Adds the key for which [`sandplane_protocol::api::hash_api_key`] gives `hash`.
+    pub async fn add_key(
+        &self,
+        tenant: &TenantName,
+        hash: &KeyHash,
+        settings: &KeySettings,
+    ) -> Result<ApiKey, ClientError> {
+        let path = format!("/v1/tenants/{tenant}/keys/{hash}");
+        let request = Request::new(Method::PUT, path).with_json(settings);
+        decode_json(self.send_with_failover(&request, Latency::Store).await?)
+    }
+
+    /// Revokes a key. No request that is sent after this call succeeds with it.
+    pub async fn revoke_key(&self, tenant: &TenantName, hash: &KeyHash) -> Result<(), ClientError> {
+        let request = Request::new(Method::DELETE, format!("/v1/tenants/{tenant}/keys/{hash}"));
+        self.send_with_failover(&request, Latency::Store).await.map(drop)
+    }
+}

@@ -1,0 +1,38 @@
+//! The commands on tenants and their keys.
+
+use sandplane_encoding::Numbered;
+
+use crate::cluster::command::SubjectCommand;
+use crate::cluster::transaction::Transaction;
+use crate::{ApiKey, KeyHash, LogIndex, Quotas, Refusal, TenantName};
+
+/// A command on a tenant or its keys. Only a generation depends on the cluster, so a copy to another
+/// cluster needs no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Numbered)]
+pub enum TenantCommand {
+    /// Creates a tenant, or replaces the quotas that it has at this generation.
+    #[tag(1)]
+    Set(TenantName, LogIndex, Quotas),
+    /// Deletes a tenant that owns nothing at this generation, and revokes its keys.
+    #[tag(2)]
+    Delete(TenantName, LogIndex),
+    /// Adds a key, unless it was revoked.
+    #[tag(3)]
+    AddKey(KeyHash, ApiKey),
+    /// Revokes a key of this tenant for good.
+    #[tag(4)]
+    RevokeKey(TenantName, KeyHash),
+}
+
+impl TenantCommand {
+    pub(crate) fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), Refusal> {
+        match self {
+            Self::Set(name, generation, quotas) => transaction.set_tenant(name, generation, quotas),
+            Self::Delete(name, generation) => transaction.delete_tenant(&name, generation),
+            Self::AddKey(hash, key) => transaction.add_key(hash, key),
+            Self::RevokeKey(tenant, hash) => transaction.revoke_key(&tenant, hash),
+        }
+    }
+}
+
+impl SubjectCommand for TenantCommand {}
