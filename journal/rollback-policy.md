@@ -39,3 +39,25 @@ The first run of a handle against a dead host served again 15 s after the lease,
 ## Verification
 
 A confirmed loss skips the verification, since the machine's VMs are gone. A lease that is lost by silence does not. See [rollback-verification.md](rollback-verification.md).
+
+## A lost zone
+
+Simulated, at about the reduced size of `zone-loss`, which has 32 hosts: 10 of 30 hosts and one replica lose power, and about 300 sessions roll back. The load's clients send `allow_rollback` themselves, because the
+history checker does not model the policy. The target is 180 s from the loss, which leaves 55 s after the lease, and a p99 of 0.5 s for other resumes.
+
+| Variant | Seeds | Restore, p99 | Other cold resumes, p99 | Downloaded |
+|---|---|---|---|---|
+| No operator, before evictions pinned their packs | 0 | 154 s | 60 s, with 16 misses | 1,451 GB |
+| **No operator** | 0 to 2 | 108 to 140 s | 1.3 to 1.4 s | 797 to 869 GB |
+| The verification's reads wait for the bulk window | 0 | 462 s | 1.2 s | 1,156 GB |
+| The template is not verified | 0 | 71 s | 1.4 s | 759 GB |
+| Both | 0 | 123 s | 1.2 s | 768 GB |
+| Pinned packs of the template are not verified again | 0 | 140 s | 1.4 s | 869 GB |
+| **With `confirm-lost`** | 0 to 2 | 0.25 to 0.28 s | 0.35 to 0.61 s | 564 to 577 GB |
+
+No variant without a confirmation meets the target, so none was kept. The bulk window delays rollbacks far more than it helps others. Skipping the template gives up a guarantee. Skipping pinned packs
+left the trace unchanged, so no host had pinned one that a rollback read.
+
+What could meet it, and is not built: activate at once, and let the former VM's host verify before it destroys that VM, if it ever returns. That needs a repair of stored packs from a retired VM's pages.
+
+The load's clients hold a raw binding, so a request that was open at the loss waits for its timeout of 60 s even after a confirmation. A handle from `open_guest` does not.

@@ -26,4 +26,6 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "idle-wave-full",
     "replica-race",
     "rolling-upgrade",
+    "zone-loss",
+    "zone-loss-confirmed",
 ];

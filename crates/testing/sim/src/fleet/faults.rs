@@ -113,13 +113,17 @@ pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluste
 }
 
 fn translate_host_fault(cluster: &Cluster, fault: &HostFault) -> Vec<Fault> {
-    let hosts = select_hosts(cluster, fault.first_index, fault.count.get());
-    let hosts: Vec<_> = hosts.into_iter().map(Node::Host).collect();
+    let numbers = select_hosts(cluster, fault.first_index, fault.count.get());
+    let hosts: Vec<_> = numbers.iter().copied().map(Node::Host).collect();
     let (start, end) = (fault.at.0, fault.at.0 + fault.duration.0);
     let create_fault = |start, duration, kind| Fault { start, trigger: None, duration, kind };
     match fault.effect {
         HostEffect::Latency(Time(latency)) => {
             let kinds = hosts.into_iter().map(|host| FaultKind::Latency(host, latency));
+            kinds.map(|kind| create_fault(start, end - start, kind)).collect()
+        }
+        HostEffect::ConfirmedLoss => {
+            let kinds = numbers.into_iter().map(FaultKind::ConfirmedHostLoss);
             kinds.map(|kind| create_fault(start, end - start, kind)).collect()
         }
         HostEffect::Flapping(Time(period)) => {

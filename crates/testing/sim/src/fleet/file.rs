@@ -140,6 +140,8 @@ pub(super) enum HostEffect {
     Latency(Time),
     /// The hosts are cut off from the coordinators in the first half of each period of this length.
     Flapping(Time),
+    /// The hosts lose power, and an operator confirms that as soon as the coordinators accept it.
+    ConfirmedLoss,
 }
 
 /// Additional sessions on which stale evictions, resumes and collections race.

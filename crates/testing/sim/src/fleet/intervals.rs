@@ -93,6 +93,7 @@ impl Scenario {
             let effect = match fault.effect {
                 HostEffect::Latency(_) => "slow",
                 HostEffect::Flapping(_) => "flapping",
+                HostEffect::ConfirmedLoss => "confirmed as lost",
             };
             let times = fault.at.0..fault.at.0 + fault.duration.0;
             intervals.extend(split_host_fault(&format!("{} hosts {effect}", fault.count), times));
