@@ -34,8 +34,10 @@ ends can therefore exceed twice its live bytes, until it once stays longer.
 - They were then cancelled when the packs were stored, and lost the race against the five reads that confirm
   a defect. A second test failed for the same reason: the eviction had become faster than the confirmation of
   a page fault's failed read. An upload now waits for any read of its session that has shown a defect.
-- The cost that remains: after a cold resume, the first 16 batches are not compared with indexes that are
-  not cached, so up to 128 MiB of pages that were rewritten with the same bytes are stored again.
+- After a cold resume, the first 16 batches were not compared with indexes that were not cached, so up to 128 MiB of
+  pages that were rewritten with the same bytes were stored again. Waiting for the indexes without a limit failed the test
+  in which the store throttles every read. An upload now waits up to 200 ms, which costs one GET's latency when an index is not cached.
+  An evict call's upload still does not wait, and can store such pages again.
 
 ## Returns during an upload
 

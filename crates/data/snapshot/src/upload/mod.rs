@@ -14,7 +14,9 @@ mod working_set;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, select, try_join};
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
@@ -39,6 +41,10 @@ use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine, StallError, UploadError};
+
+/// How long an upload waits for the indexes that show which captured pages are unchanged. One round of
+/// reads fits, and a store that refuses reads delays no save by more.
+const INDEX_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What to upload. A VM has at most one upload at a time.
 #[derive(Clone)]
@@ -216,9 +222,14 @@ impl Upload<'_> {
             self.require_marker().await?;
         }
         let base = self.load_base().await?;
-        // Indexes download meanwhile, and the upload does not wait for them.
+        let mut indexes = Box::pin(self.download_indexes(&base).fuse());
+        if self.queued.handle.get_status().priority != UploadPriority::Urgent {
+            let runtime = &self.operation.engine.runtime;
+            runtime.timeout(INDEX_TIMEOUT, &mut indexes).await.unwrap_or(Ok(()))?;
+        }
+        // The remaining indexes download meanwhile, and the upload does not wait for them.
         let write = pin!(try_join(self.write_objects(&base), self.verify_template_manifest(&base)));
-        let (snapshot, ()) = match select(write, pin!(self.download_indexes(&base))).await {
+        let (snapshot, ()) = match select(write, indexes).await {
             Either::Left((result, _)) => result?,
             Either::Right((result, write)) => {
                 result?;

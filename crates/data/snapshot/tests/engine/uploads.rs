@@ -32,7 +32,6 @@ async fn check_zero_and_unchanged_pages(fixture: &Fixture) {
     assert_eq!(fixture.store.find_keys("/1-1-3/", ".pack").len(), 3);
     fixture.check_restore(&snapshot, &session.vm).await.unwrap();
 
-    // This is last, so that the expected failure below skips no other check.
     assert_eq!(fixture.store.find_keys("/1-1-2/", ".pack").len(), 0, "unchanged pages were stored");
 }
 
@@ -41,9 +40,7 @@ fn zero_and_unchanged_pages_are_not_stored() {
     run_cache_test(async |cache| check_zero_and_unchanged_pages(&cache.fixture).await);
 }
 
-/// An expected failure: an upload waits for no download of an index (journal/upload-path.md).
 #[test]
-#[should_panic(expected = "unchanged pages were stored")]
 fn zero_and_unchanged_pages_are_not_stored_without_a_cache() {
     run_test(0, async |fixture| check_zero_and_unchanged_pages(&fixture).await);
 }
