@@ -332,24 +332,34 @@ fn resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict() {
     run_cluster(async |cluster, client, id| {
         delay_store_transfers(cluster, 10 * SECOND);
         drain_host(client).await;
+        let request = ResumeSession::default();
+        let session = client.resume_session(id, &request).await.unwrap();
+        let epoch = client.wait_for_session_state(id, SessionState::Evicting).await.unwrap().epoch;
+        assert_eq!(epoch, session.epoch);
+
+        // This resume cannot interrupt the drain any more, so it makes the eviction urgent.
         let coordinator_urls = vec![cluster.resolve_node(Node::Follower(1)).to_url()];
         let config = ClientConfig { coordinator_urls, ..cluster.create_client_config() };
         let follower_client = Client::new(cluster.client_runtime(), config).unwrap();
-        let start_time = cluster.world().now();
-        let session = follower_client.resume_session(id, &ResumeSession::default()).await.unwrap();
-        let seconds = (cluster.world().now() - start_time).as_secs_f64();
-        let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
-        assert!(seconds >= 1.0 && max_seconds > seconds - 0.1, "{max_seconds} of {seconds} s");
-
-        let epoch = client.wait_for_session_state(id, SessionState::Evicting).await.unwrap().epoch;
-        assert_eq!(epoch, session.epoch);
-        // This resume cannot interrupt the drain any more, so it makes the eviction urgent.
-        let (mut expected, request) = (list_causes(client, id).await, ResumeSession::default());
+        let mut expected = list_causes(client, id).await;
         assert!(!expected.contains(&EventCause::Evict), "{expected:?}");
-        let runtime = cluster.client_runtime();
-        runtime.timeout(SECOND / 2, client.resume_session(id, &request)).await.unwrap_err();
+        let start_time = cluster.world().now();
+        let mut resume = std::pin::pin!(follower_client.resume_session(id, &request));
+        cluster.client_runtime().timeout(SECOND / 2, &mut resume).await.unwrap_err();
         expected.push(EventCause::Drain);
         assert_eq!(list_causes(client, id).await, expected);
+
+        // The cluster has no other host, so only an undrain lets the resume succeed.
+        cluster.world().sleep(SECOND).await;
+        let host = client.get_host(&cluster.get_host_id(1)).await.unwrap();
+        let timed_resume = async {
+            resume.await.unwrap();
+            (cluster.world().now() - start_time).as_secs_f64()
+        };
+        let (seconds, _) =
+            futures::join!(timed_resume, client.undrain_host(&host.id, host.generation));
+        let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
+        assert!(seconds >= 1.0 && max_seconds > seconds - 0.1, "{max_seconds} of {seconds} s");
     });
 }
 
