@@ -36,8 +36,35 @@ between which placement also changed. The simulator charges almost no time for t
 On a later commit the eviction p99 was 20 s in `idle-wave` and 65 s in `fleet-roll`, with 175 and 587 GB.
 
 Before any read-back, `idle-wave` downloaded 107 GB and `fleet-roll` 312 GB. Protection thus costs about 76 GB instead of 764 in the first,
-and 258 instead of 409 in the second, where each drained host scrubs all of its pins. The eviction bounds of 7 and 23 s are still missed,
-and keep their `known_max`; the cause was not traced. Nothing was measured on real processes.
+and 258 instead of 409 in the second, where each drained host scrubs all of its pins.
+
+## The idle wave
+
+**Roofline.** A quiet VM was checkpointed 30 s after its last request, so its eviction uploads a few MiB: three store round trips (about 0.15 s),
+and the archiving of the record (0.1 to 0.2 s). Verifying 725 MB of cached packs takes about 0.4 s beside that. The floor is therefore about 0.5 s.
+
+**Profile.** In the timeline of the reduced `idle-wave`, evictions without a download took 0.3 s, and every slower one waited for its read-back.
+A log line for each pack that could not be pinned at once gave two causes:
+
+| Cause | Packs, coarse run | Detailed run |
+|---|---|---|
+| The cached pack has holes. The loader skips the frames that the guest has overwritten, or that a later snapshot has replaced. | 627 | 6,896 |
+| The pack is not cached. In the coarse run all were on one host, which ran twice as many VMs; its cache was probably full. | 78 | 367 |
+
+The guess that packs with over four holes fall back to a whole read was wrong: the detailed run had none.
+
+| Option | Result |
+|---|---|
+| Pins alone | p99 12.6 s, 174 GB downloaded. Detailed: 3.3 s. |
+| **Complete and pin the packs at 3/4 of the idle timeout** | p99 1.0 s, 168 GB; 1.7 and 1.0 s on seeds 1 and 2. Each pack is read from the disk twice, and a VM that is used again may have downloaded holes for nothing. |
+| An early read-back that counts for the eviction | Not built. Damage after that read would go unnoticed, whereas a pin covers it. |
+| The loader reads whole packs | Not built. Every resume would pay for dead frames, up to 0.9 times the live ones, ahead of pages that the guest needs. |
+
+On stand-in processes (`workloads/idle-wave.toml`, one run each, a busy machine), the time from the idle timeout to `idle` fell from 72 s at p50 and
+78 s at most to 0.84 and 2.8 s. Downloads fell from 3.4 to 1.5 GiB, of which the restores need about 1.3 GiB. The agents used 30 s of CPU instead of 25.
+The run ends before any scrub. The full-size scenario was not run.
+
+The reduced `fleet-roll` still misses its 23 s, with 38 to 52 s before live migration. A drain has no quiet time in which to start early.
 
 ## What the simulator found
 
@@ -57,5 +84,7 @@ and keep their `known_max`; the cause was not traced. Nothing was measured on re
   the scrub reads once the cache is half full or after 6 hours, so a long run saves fewer bytes than these short ones. The plan: the report
   of a final snapshot says whether its VM held every page of the session, and the purge's reply names that VM.
 - One scrub of a template for the whole cluster. Each host reads the template packs that it has pinned.
-- A roll that keeps the disks and so waits only for `Host::is_safe_to_reboot`. `fleet roll` waits for `drained`.
+- An eviction without an upload for a VM that has not changed. It would save one manifest, about 0.1 s. A Linux guest always changes, a read-only
+  period still changes the predicted working set, and in a store outage no VM is destroyed anyway, because its retirement is not archived. The
+  new manifest and its listing also replace a damaged manifest and find missing objects while the VM exists, which pins do not cover.
 - A pin's age starts again with each agent.
