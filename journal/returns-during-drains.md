@@ -21,3 +21,7 @@ The options were compared by reasoning, not by measurement.
 
 `latency/return_during_slow_drain` has 0.4 s as its longest gap between answers (one run on a busy machine). In the simulator a return is answered
 within 200 ms while the host has no store (`returns_are_served_during_a_slow_drain_and_do_not_keep_it_from_ending`).
+
+The workload that showed the misclassification has 8 sessions of 20 MiB, 3 MB/s of uploads and three drains. On seed 0 of the simulator its slowest
+"cold" resume fell from 14.4 s at 90c3368c to 48 ms, and its slowest return during an upload from 18.8 s to 6 ms. The later run also has pins and live migration,
+so this is not the gain of these changes alone.
