@@ -24,7 +24,7 @@ async function openDashboard(context) {
     execFileSync(program, command.split(" "), { ...options, input });
   const browser = await chromium.launch({ executablePath });
   const dev = spawn(program, ["dev", "--data-dir", directory, "--port", "0", "--hosts", "2"], {
-    env: {},
+    env: { SANDPLANE_EVICT_ON_DRAIN: "true" },
     stdio: "ignore",
   });
   const exit = once(dev, "exit");

@@ -10,6 +10,9 @@ use crate::{ApiError, ErrorCode, Token, TokenSet};
 /// The path of a migration's requests.
 pub const MIGRATION_PATH: &str = "/node/v5/migration";
 
+/// The content type of a reply that holds pages.
+pub const PAGES_CONTENT_TYPE: &str = "application/octet-stream";
+
 /// Opens one VM to the destination of one migration.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub struct MigrationAccess {

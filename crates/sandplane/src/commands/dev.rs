@@ -47,9 +47,9 @@ pub(crate) struct DevArguments {
     /// Maximum number of VMs on each host [default: 64]
     #[arg(long, env = "SANDPLANE_MAX_VMS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     max_vms: Option<u32>,
-    /// Make a drain migrate the VMs that are in use, instead of evicting them
-    #[arg(long, env = "SANDPLANE_MIGRATE_ON_DRAIN")]
-    migrate_on_drain: bool,
+    /// Make a drain evict every VM, instead of migrating those in use
+    #[arg(long, env = "SANDPLANE_EVICT_ON_DRAIN")]
+    evict_on_drain: bool,
     #[command(flatten)]
     timeouts: TimeoutArguments,
     #[command(flatten)]
@@ -106,8 +106,8 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
     options
         .host_settings
         .extend(arguments.max_vms.map(|count| ("max_vms".to_owned(), count.into())));
-    if arguments.migrate_on_drain {
-        options.host_settings.insert("migrate_on_drain".to_owned(), true.into());
+    if arguments.evict_on_drain {
+        options.host_settings.insert("evict_on_drain".to_owned(), true.into());
     }
     options.host_settings.extend(arguments.driver.to_host_settings()?);
     for settings in [&mut options.coordinator_settings, &mut options.host_settings] {

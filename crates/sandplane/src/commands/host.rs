@@ -68,11 +68,9 @@ pub(crate) struct HostArguments {
     #[arg(long, env = "SANDPLANE_EVICTION_GRACE_PERIOD", value_name = "DURATION", value_parser = parse_duration,
         default_value = format_duration(DEFAULT_EVICTION_GRACE_PERIOD))]
     eviction_grace_period: Duration,
-    // Off until every roll scenario meets its bounds with it; see journal/live-migration.md. It shortens a
-    // drain and its pauses, so turn it on if the hosts reach each other.
-    /// Make a drain migrate the VMs that are in use, instead of evicting them
-    #[arg(long, env = "SANDPLANE_MIGRATE_ON_DRAIN")]
-    migrate_on_drain: bool,
+    /// Make a drain evict every VM, instead of migrating those in use; for hosts that cannot reach each other
+    #[arg(long, env = "SANDPLANE_EVICT_ON_DRAIN")]
+    evict_on_drain: bool,
     /// Checkpoint a VM this long after its last request, or after half of the idle timeout if that
     /// is shorter; 0s for never
     #[arg(long, env = "SANDPLANE_CHECKPOINT_IDLE_DELAY", value_name = "DURATION", value_parser = parse_duration,
@@ -190,7 +188,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         capacity,
         platform,
         eviction_grace_period: arguments.eviction_grace_period,
-        migrates_vms: arguments.migrate_on_drain,
+        migrates_vms: !arguments.evict_on_drain,
         checkpoints: CheckpointPolicy {
             idle_delay: arguments.checkpoint_idle_delay,
             interval: arguments.checkpoint_interval,

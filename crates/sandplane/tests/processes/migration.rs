@@ -13,7 +13,7 @@ const MAX_ATTEMPT_COUNT: usize = 10;
 #[tokio::test]
 async fn sandbox_keeps_every_write_through_a_migration_and_a_drain() {
     let cluster = TestCluster::start_with(|options| {
-        options.host_settings.extend(toml::toml! { migrate_on_drain = true });
+        options.host_settings.extend(toml::toml! { evict_on_drain = false });
     })
     .await;
     let mut sandbox = Sandbox::create(&cluster.client, "s").await;

@@ -63,12 +63,14 @@ pub(crate) fn create_store_profile() -> StoreProfile {
 
 pub(crate) fn create_cluster_options(config: &RunnerConfig) -> ClusterOptions {
     let sweep_interval = format!("{}s", SWEEP_INTERVAL.as_secs());
+    let evict_on_drain = config.seed.is_multiple_of(2);
     ClusterOptions {
         host_count: config.host_count,
+        host_settings: toml! { evict_on_drain = evict_on_drain },
         timeouts: TIMEOUTS,
         store_profile: create_store_profile(),
         coordinator_settings: toml! { sweep_interval = sweep_interval },
-        host_settings: toml! { migrate_on_drain = true },
+
         ..ClusterOptions::new(&config.program, &config.data_dir)
     }
 }

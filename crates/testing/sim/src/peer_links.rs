@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use http::header::CONTENT_TYPE;
 use parking_lot::Mutex;
-use sandplane_protocol::migration::MIGRATION_PATH;
+use sandplane_protocol::migration::{MIGRATION_PATH, PAGES_CONTENT_TYPE};
 use sandplane_protocol::peer::{PEER_READ_PATH, PeerRead};
 use sandplane_protocol::rpc::decode_message;
 use sandplane_runtime::{Body, Request, Response, Runtime, Transport, TransportError};
 use sandplane_runtime_sim::{Machine, Process, SimStore};
 
-/// Returns the bytes that a range of the object with this key stands for. A migration's replies have the
+/// Returns the bytes that a range of the object with this key stands for. A migration's pages have the
 /// key [`MIGRATION_PATH`].
 type PeerCostModel = Box<dyn Fn(&str, Range<usize>) -> u64 + Send>;
 
@@ -57,7 +58,14 @@ impl Transport for HostTransport {
                 Some(PeerRead { key, range, .. }) => {
                     (self.links.cost_model.lock())(&key, range.start as usize..range.end as usize)
                 }
-                None => (self.links.cost_model.lock())(MIGRATION_PATH, 0..data.len()),
+                None if head
+                    .headers
+                    .get(CONTENT_TYPE)
+                    .is_some_and(|it| it == PAGES_CONTENT_TYPE) =>
+                {
+                    (self.links.cost_model.lock())(MIGRATION_PATH, 0..data.len())
+                }
+                None => data.len() as u64,
             };
             self.links
                 .store

@@ -240,8 +240,12 @@ async fn start_cluster(
     arguments: &BenchArguments,
 ) -> anyhow::Result<LocalCluster> {
     let mut options = create_default_options(directory, &arguments.s3)?;
+
     if let Some(program) = &arguments.program {
         options.store_program = Some(std::mem::replace(&mut options.program, program.clone()));
+    } else {
+        // A workload's drains measure evictions. Another program may lack the setting.
+        options.host_settings.insert("evict_on_drain".to_owned(), true.into());
     }
     options.host_count = u16::try_from(workload.cluster.host_count.get())
         .ok()

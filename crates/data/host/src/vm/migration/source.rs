@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::{SinkExt, StreamExt};
+use http::header::{CONTENT_TYPE, HeaderValue};
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{HostView, Observation, SnapshotId, VmId, VmMachine};
+use sandplane_protocol::migration::PAGES_CONTENT_TYPE;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
 use sandplane_vm::{Capture, Device, Vm};
@@ -55,18 +57,22 @@ pub(crate) async fn answer_request(
     // The destination can get its assignment first.
     let find_queue = || slot.migration_requests.lock().clone().filter(|(id, _)| *id == destination);
     let queue = host.runtime.timeout(READINESS_TIMEOUT, slot.wait_for_value(find_queue)).await;
+    let is_read = matches!(request.step, Step::Read(..));
     let data = match queue {
         Ok((_, mut queue)) => {
             let (sender, reply) = oneshot::channel();
             queue.send((request, sender)).await.ok();
             reply.await.map_err(|_| create_error("the migration has ended"))??
         }
-        Err(_) if matches!(request.step, Step::Capture { .. }) => encode_round(None),
+        Err(_) if !is_read => encode_round(None),
         Err(_) => return Err(create_error("the VM is not migrating to that destination")),
     };
     let checksum = crc32fast::hash(&data);
     let mut response = Response::new(data.into());
     response.headers_mut().insert(CHECKSUM_HEADER, checksum.into());
+    if is_read {
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(PAGES_CONTENT_TYPE));
+    }
     Ok(response)
 }
 

@@ -1,0 +1,60 @@
+# Live migration
+
+## Problem
+
+A drain sent every sandbox through the store. Its user waited 250 to 500 ms on an idle store, and a congested roll took an hour.
+
+## Roofline
+
+The pause needs a freeze and a capture, two round trips to the source, the load of the device state, one commit for the activation, and the client's
+resume, which is a second commit. With commits of 3 ms that is about 10 ms, plus the last round's bytes at the link's rate.
+
+## Decisions
+
+The options without a number were rejected by reasoning.
+
+| Question | Options | Choice |
+|---|---|---|
+| What crosses the link? | All pages; packs in the snapshot format; or the raw pages written since the saved snapshot | The last. The destination's restore is an ordinary one with a peer, and the transfer is one step before its device state is loaded. So lazy and eager restores, the stand-in and QEMU share it, and QEMU needed no code of its own. Packs would need a manifest that no store has. |
+| Who drives the rounds? | The source streams; or the destination pulls | Pulls. Socket buffers would hide megabytes from a sender, which then freezes too early. Each pull can be repeated. |
+| How are the rounds tracked? | A second bitmap; or captures with ids of their own | Captures. One rule was added to the tracker: a round keeps the snapshots' baselines, or an abort would force a full capture. |
+| What fences an abort? | A new epoch; or the retirement of the destination's VM id | The id. A new epoch freezes the VM and aborts its open requests, so each failed destination would have hurt a healthy source, and an evict call would have outdated its own epoch. The cost is that a VM id can exceed the epoch, and the next one must skip it. |
+| Who aborts? | A controller with timers; or the state machine and the source | The latter. Every write of a session checks its migration's conditions in one function, and the source reports a stall like any other event. No replica has state. |
+| Is the source kept after the activation? | Until the destination serves, so that a rollback can return to it; or only until the activation is archived | The latter. The destination may have run, so that return needs consent anyway, and the source's drain would wait for it. It gives up unsaved writes if the destination dies in the few milliseconds before it serves, as its death a moment later does. |
+| Must the intent be archived? | No, since a witness reports the destination; or before the freeze | Before. In a tail of A to B to C with C's host missing, B would look like the latest VM. |
+| A writer that outpaces the link | Throttle its vCPUs; or stop the rounds when they no longer shrink | Stop. A freeze aborts open requests, so a duty cycle needs a new mechanism in each backend. The pause is then the remainder divided by the link's rate. Not measured: the stand-in writes at most 68 MiB/s. |
+| Open streams | The grace period of 5 s; or cut at once | Cut after their first event. Nearly every busy sandbox has one, and new requests wait meanwhile. |
+| Where does a cut stream continue? | The adapter counts bytes and replays from the start; the agent keeps closed cursors; or each event names its offset | The offset. Counting fails beyond the retained 1 MiB, and log offsets include headers that the client never sees. |
+
+## Which VMs a drain migrates
+
+Reduced scenarios, seed 0, as the time until the wave's last eviction and the number of evictions:
+
+| Policy | `fleet-roll` | `fleet-roll-congested` |
+|---|---|---|
+| Evict all | 40 s, 264 | 3,727 s, 257 |
+| Migrate after a request in the last 30 s | 26 s, 127 (on an earlier tree, where evicting all took 55 s) | 3,614 s, 129 |
+| Also migrate a VM with unsaved requests | 37 s, 124 | 48 s, 3 |
+
+The second row was the first design, and it gained nothing under congestion: the quiet half of the VMs still had everything to upload.
+
+The congested store stays congested, since the moved VMs are evicted later. Missed requests were 1,177 against 1,349, and the downloads doubled to 1,097 GB. Returns to
+a running VM took 26 to 30 s at p99 instead of 0.1 s, with the same maximum of about 50 s. None of those is in the first 100 s, which contain all migrations. The cause is not diagnosed.
+
+With migration `combined` passes too, and `hosts-return-empty` fails only its minimum number of evictions. The built-in scenarios keep evicting, since they test that wave.
+
+## Measurements
+
+`docs/migration.md` has the comparison on processes. A QEMU guest under emulation that printed a line every 10 ms moved 7 MiB in four rounds. Its last round of 1.2 MiB took 41 to
+46 ms, and loading its device state 28 to 31 ms. Nothing was measured between machines.
+
+## Failures on the way
+
+- A report's VM id may not exceed its epoch, which 40 of 300 `swarm` seeds broke. The destination's assignment now carries its own id as the epoch.
+- A replica drops a `Restored` from a host whose store it has not confirmed, unless the VM is known to need no verification. That froze a source for the
+  1 s until the repeat.
+- The scenarios charged a round's metadata at the scale of their pages, so last rounds seemed to take 570 ms.
+
+## Left to do
+
+A roll does not prefer upgraded hosts, so a sandbox can move several times. Pages are sent uncompressed, and outside the I/O scheduler. A move restarts the idle timeout.
