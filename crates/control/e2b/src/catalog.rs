@@ -1,4 +1,4 @@
-//! Snapshots, and the routes that read templates. E2B has one namespace for both, in which a template
+//! Snapshots and templates. E2B has one namespace for both, in which a template
 //! hides a snapshot of its name.
 
 use std::sync::Arc;
@@ -109,22 +109,62 @@ pub(crate) async fn list_snapshots(
     Ok((next_token, Json(Vec::from_iter(snapshots.iter().map(describe_snapshot)))).into_response())
 }
 
-pub(crate) async fn delete_snapshot(
+/// Deletes the snapshot of that name, or else all tags of the template, or the one that is named.
+pub(crate) async fn delete_template(
     Extension(adapter): Extension<Arc<Adapter>>,
-    Path(name): Path<String>,
+    Path(text): Path<String>,
 ) -> Result<StatusCode, E2bError> {
-    let name = parse_name(&name)?;
+    let name = parse_name(&text)?;
     if let Some(snapshot) = to_snapshot_name(&name)
         && ignore_not_found(adapter.client.delete_snapshot(&snapshot).await)?.is_some()
     {
         return Ok(StatusCode::NO_CONTENT);
     }
-    Err(match adapter.find_build(&name).await? {
-        Some(_) => E2bError::Unsupported(
-            "deleting a template here; run `sandplane template delete`".into(),
-        ),
-        None => reject_unknown_name(&name),
-    })
+    adapter.client.delete_template(&name.name, text.contains(':').then_some(&name.tag)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
+struct TagOptions {
+    #[serde(alias = "name")]
+    target: TaggedName,
+    tags: Vec<TemplateTag>,
+}
+
+pub(crate) async fn assign_tags(
+    Extension(adapter): Extension<Arc<Adapter>>,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), E2bError> {
+    let TagOptions { target, tags } = read_options(body).await?;
+    let Some(build) = adapter.find_build(&target).await? else {
+        return Err(match adapter.find_snapshot(&target).await? {
+            Some(_) => E2bError::Unsupported("a snapshot with a tag".into()),
+            None => reject_unknown_name(&target),
+        });
+    };
+    let changes = tags.iter().map(|tag| (tag.clone(), Some(build.upload_id)));
+    adapter.client.update_tags(&target.name, changes.collect()).await?;
+    let response = json!({ "tags": tags, "buildID": format_build_id(build.upload_id) });
+    Ok((StatusCode::CREATED, Json(response)))
+}
+
+pub(crate) async fn remove_tags(
+    Extension(adapter): Extension<Arc<Adapter>>,
+    body: Body,
+) -> Result<StatusCode, E2bError> {
+    let TagOptions { target, tags } = read_options(body).await?;
+    if !adapter.client.list_templates().await?.iter().any(|build| build.name == target.name) {
+        return Err(reject_unknown_name(&target));
+    }
+    adapter
+        .client
+        .update_tags(&target.name, tags.into_iter().map(|tag| (tag, None)).collect())
+        .await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn format_build_id(id: u64) -> String {
+    format!("00000000-0000-0000-{:04x}-{:012x}", id >> 48, id % (1 << 48))
 }
 
 pub(crate) async fn get_alias(
@@ -142,10 +182,7 @@ pub(crate) async fn list_tags(
     Path(name): Path<String>,
 ) -> Result<Json<Vec<Value>>, E2bError> {
     let name = TaggedName::from(parse_name(&name)?.name);
-    let describe_tag = |tag: &TemplateTag, id: u64, time: jiff::Timestamp| {
-        let build_id = format!("00000000-0000-0000-{:04x}-{:012x}", id >> 48, id % (1 << 48));
-        json!({ "tag": tag, "buildID": build_id, "createdAt": time })
-    };
+    let describe_tag = |tag: &TemplateTag, id: u64, time: jiff::Timestamp| json!({ "tag": tag, "buildID": format_build_id(id), "createdAt": time });
     let mut tags = Vec::new();
     for build in
         adapter.client.list_templates().await?.iter().filter(|build| build.name == name.name)

@@ -105,8 +105,9 @@ impl Client {
         self.update_tags(name, changes.collect()).await
     }
 
-    /// Repeats the update after a conflict, which an earlier attempt of this call can have caused.
-    async fn update_tags(
+    /// Moves each of `tags` to the build with that upload id, or removes it. Repeats the update after a
+    /// conflict, which an earlier attempt of this call can have caused.
+    pub async fn update_tags(
         &self,
         name: &TemplateName,
         tags: BTreeMap<TemplateTag, Option<u64>>,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use sandplane_client::Client;
 use sandplane_lifecycle::{
@@ -22,9 +22,9 @@ use sandplane_snapshot::{
     check_listable_name,
 };
 use sandplane_vm::{Capture, Geometry, PAGE_BYTES, PageSets, RoaringBitmap};
-use sandplane_vm_qemu::{BuildStep, TemplateInputs, build_template};
+use sandplane_vm_qemu::{BuildStep, ContainerImage, StartCommand, TemplateInputs, build_template};
 
-use crate::arguments::{ConnectionArguments, S3Arguments, parse_size};
+use crate::arguments::{ConnectionArguments, S3Arguments, parse_positive_duration, parse_size};
 use crate::commands::driver::QemuArguments;
 use crate::output::{OutputFormat, format_table, print_diagnostic};
 
@@ -45,7 +45,7 @@ pub(crate) struct TemplateArguments {
 
 #[derive(Subcommand)]
 enum TemplateCommand {
-    /// Build a template from a root file system and a kernel, or from raw image files, upload it and register it
+    /// Build a template from a container image or a root file system and a kernel, or from raw image files, upload it and register it
     #[command(visible_alias = "upload")]
     Build(Box<BuildArguments>),
     /// List the builds of all templates
@@ -68,27 +68,40 @@ enum TemplateCommand {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("guest").args(["rootfs", "image"]).requires_all(["kernel", "guest_programs"]).conflicts_with_all(["memory_image", "disk_image"]))]
 struct BuildArguments {
     /// The template's name, and the tag that moves to this build [default tag: default]
     #[arg(value_name = "NAME[:TAG]")]
     name: TaggedName,
     /// Root file system of a QEMU guest: a directory, or a tar archive such as `docker export` writes
-    #[arg(long, value_name = "PATH", requires_all = ["kernel", "guest_programs"], conflicts_with_all = ["memory_image", "disk_image"])]
+    #[arg(long, value_name = "PATH")]
     rootfs: Option<PathBuf>,
+    /// Container image of a QEMU guest: the archive of `docker save`, or an OCI layout or its archive
+    #[arg(long, value_name = "PATH")]
+    image: Option<PathBuf>,
     /// The guest's x86-64 Linux kernel image
-    #[arg(long, value_name = "FILE", requires = "rootfs")]
+    #[arg(long, value_name = "FILE", requires = "guest")]
     kernel: Option<PathBuf>,
     /// The kernel's module tree, unless its virtio and ext4 drivers are built in
-    #[arg(long, value_name = "DIR", requires = "rootfs")]
+    #[arg(long, value_name = "DIR", requires = "guest")]
     kernel_modules: Option<PathBuf>,
     /// Directory into which templates/build-guest-programs wrote the guest's init and agent
-    #[arg(long, value_name = "DIR", requires = "rootfs")]
+    #[arg(long, value_name = "DIR", requires = "guest")]
     guest_programs: Option<PathBuf>,
-    /// An environment variable of every command, such as an ENV of the image; can be repeated
-    #[arg(long = "env", value_name = "NAME=VALUE", requires = "rootfs", value_parser = parse_variable)]
+    /// An environment variable of every command; overrides an ENV of --image; can be repeated
+    #[arg(long = "env", value_name = "NAME=VALUE", requires = "guest", value_parser = parse_variable)]
     environment: Vec<(String, String)>,
+    /// A shell command that is started before the guest is saved, and so runs in every session
+    #[arg(long, value_name = "COMMAND", requires_all = ["guest", "ready_command"])]
+    start_command: Option<String>,
+    /// A shell command that is repeated until it succeeds, before the guest is saved
+    #[arg(long, value_name = "COMMAND", requires = "start_command")]
+    ready_command: Option<String>,
+    /// Limit on those repeats
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration, default_value = "5m")]
+    ready_timeout: Duration,
     /// Raw memory image; the rest of the memory is zeros
-    #[arg(long, value_name = "FILE", required_unless_present_any = ["disk_image", "rootfs"])]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["disk_image", "guest"])]
     memory_image: Option<PathBuf>,
     /// Raw disk image; the rest of the disk is zeros
     #[arg(long, value_name = "FILE")]
@@ -103,7 +116,7 @@ struct BuildArguments {
     s3: S3Arguments,
     #[command(
         flatten,
-        next_help_heading = "QEMU (with --rootfs; the hosts need the same accelerator and machine type)"
+        next_help_heading = "QEMU (with --rootfs or --image; the hosts need the same accelerator and machine type)"
     )]
     qemu: QemuArguments,
 }
@@ -129,17 +142,25 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
     let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
     let geometry = Geometry { size, page_bytes: PAGE_BYTES };
     let s3_config = connection.read_s3_config(&build.s3)?;
-    let template = match (build.rootfs, build.kernel, build.guest_programs) {
-        (Some(rootfs), Some(kernel), Some(guest_programs)) => {
+    let template = match (build.rootfs.or(build.image.clone()), build.kernel, build.guest_programs)
+    {
+        (Some(source), Some(kernel), Some(guest_programs)) => {
             // These fail before the long build.
             check_listable_name(build.name.name.as_str())?;
             client.get_cluster().await?;
+            let image = build.image.map(|path| ContainerImage::import(&path)).transpose()?;
+            let image_variables = image.iter().flat_map(|image| image.environment.clone());
+            let start_command =
+                build.start_command.zip(build.ready_command).map(|(command, ready_command)| {
+                    StartCommand { command, ready_command, ready_timeout: build.ready_timeout }
+                });
             let inputs = TemplateInputs {
-                rootfs,
+                rootfs: image.as_ref().map_or(source, |image| image.rootfs.clone()),
+                start_command,
                 kernel,
                 kernel_modules: build.kernel_modules,
                 guest_programs,
-                environment: build.environment.into_iter().collect(),
+                environment: image_variables.chain(build.environment).collect(),
                 size,
             };
             let images =

@@ -591,7 +591,7 @@ async fn snapshot_is_a_template_whose_name_moves_to_the_latest() {
             "default"
         );
     }
-    call("DELETE /templates/base").await.expect_error(501, "sandplane template delete");
+    call("DELETE /templates/base").await.expect_error(403, "operator");
     call("DELETE /templates/named%3Adefault").await.expect_status(204);
     for request_line in [
         "DELETE /templates/named",
@@ -1372,6 +1372,23 @@ async fn keys_of_tenants_open_only_their_own_sandboxes_and_snapshots() {
         "saved:default"
     );
     call(&north, format!("DELETE /sandboxes/{id}"), json!({})).await.expect_status(204);
+    let arguments =
+        "template build own --tenant north --disk-image image --memory 1MiB --disk 2MiB";
+    adapter.cluster.run_cli(arguments).expect_text();
+    for (key, line, body, expected_status) in [
+        (&north, "POST /templates/tags", json!({ "target": "own", "tags": ["a", "b"] }), 201),
+        (&south, "POST /templates/tags", json!({ "target": "own", "tags": ["c"] }), 404),
+        (&north, "POST /templates/tags", json!({ "target": "base", "tags": ["a"] }), 403),
+        (&north, "DELETE /templates/tags", json!({ "name": "own", "tags": ["a"] }), 204),
+        (&north, "GET /templates/aliases/own:a", json!({}), 404),
+        (&south, "DELETE /templates/own", json!({}), 404),
+        (&north, "GET /templates/aliases/own:b", json!({}), 200),
+        (&north, "DELETE /templates/own", json!({}), 204),
+        (&north, "GET /templates/aliases/own:b", json!({}), 404),
+    ] {
+        let reply = call(key, line.into(), body).await;
+        assert_eq!(reply.status, expected_status, "{line}: {}", reply.body);
+    }
     let keys = adapter.cluster.run_cli("tenant list-keys north --json").expect_json();
     let hash = keys["keys"][0]["hash"].as_str().unwrap();
     adapter.cluster.run_cli(&format!("tenant revoke-key north {hash}")).expect_text();

@@ -50,4 +50,6 @@ pub use driver::open_qemu_driver;
 pub use error::QemuError;
 pub use settings::{Accelerator, HardwareVersion, QemuSettings, RestoreMode};
 pub use supervisor::run_supervisor_process;
-pub use template::{BuildStep, TemplateImages, TemplateInputs, build_template};
+pub use template::{
+    BuildStep, ContainerImage, StartCommand, TemplateImages, TemplateInputs, build_template,
+};

@@ -1,7 +1,9 @@
 //! Building a template: making the disk, booting it once and saving the running guest.
 
+mod container_image;
 mod disk;
 mod initramfs;
+mod layers;
 mod trial;
 mod working_set;
 
@@ -16,7 +18,9 @@ use sandplane_lifecycle::{VmPlatform, VmSize};
 use sandplane_vm::RoaringBitmap;
 use tempfile::TempDir;
 
-use self::trial::{TrialError, run_trial_command};
+pub use self::container_image::ContainerImage;
+pub use self::trial::StartCommand;
+use self::trial::{TrialError, run_start_command, run_trial_command};
 use self::working_set::record_working_set;
 use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::{BootFiles, BootLayout};
@@ -44,6 +48,8 @@ pub struct TemplateInputs {
     pub guest_programs: PathBuf,
     /// The environment variables of every command.
     pub environment: BTreeMap<String, String>,
+    /// What already runs when a session begins.
+    pub start_command: Option<StartCommand>,
     /// The VM's size. The kernel and the initramfs take the end of the disk.
     pub size: VmSize,
 }
@@ -112,7 +118,7 @@ pub async fn build_template(
     let start_mode = StartMode::Boot(boot_files);
     let config = MachineConfig::new(settings, memory_bytes, &files, start_mode);
     let mut machine = Machine::spawn(&config).map_err(describe_failure("start QEMU"))?;
-    let result = boot_and_save(&mut machine, &layout).await;
+    let result = boot_and_save(&mut machine, &layout, inputs.start_command.as_ref()).await;
     let console = machine.terminate().await;
     let stream = result.map_err(|error| {
         if error.get_ref().is_some_and(|cause| cause.is::<TrialError>()) {
@@ -135,14 +141,25 @@ pub async fn build_template(
     })
 }
 
-async fn boot_and_save(machine: &mut Machine, layout: &BootLayout) -> io::Result<Bytes> {
+async fn boot_and_save(
+    machine: &mut Machine,
+    layout: &BootLayout,
+    start_command: Option<&StartCommand>,
+) -> io::Result<Bytes> {
     machine.initialize().await?;
     machine.hide_boot_files(layout).await?;
     machine.resume().await?;
     let channel = Channel::open(machine.ports.clone())?;
-    // The command leaves the shell in the guest's page cache, so no session reads it from the disk.
+    let run_commands = async {
+        // It leaves the shell in the guest's page cache, so no session reads it from the disk.
+        tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)).await??;
+        let Some(start) = start_command else { return Ok(()) };
+        // The last repeat of the ready command can take the whole timeout again.
+        let timeout = BOOT_TIMEOUT + 2 * start.ready_timeout;
+        tokio::time::timeout(timeout, run_start_command(&channel, start)).await?
+    };
     tokio::select! {
-        result = tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)) => result??,
+        result = run_commands => result?,
         () = machine.wait_for_exit() => {
             machine.has_guest_shut_down()?;
             return Err(io::Error::other("it stopped before its agent answered"));

@@ -43,6 +43,7 @@ pub(crate) fn create_inputs() -> (TemplateInputs, TempDir) {
         kernel_modules: Some(get_input_path("debian/modules")),
         guest_programs: programs.path().to_owned(),
         environment: BTreeMap::new(),
+        start_command: None,
         size: GUEST_SIZE,
     };
     (inputs, programs)
