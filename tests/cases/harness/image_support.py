@@ -39,9 +39,11 @@ def write_rootfs(path: Path, added_members: Iterable[Member] = (), removed_names
     return path
 
 
-def run_template_build(cluster: QemuCluster, name: str, rootfs: Path, *flags: str) -> CompletedProcess[str]:
+def run_template_build(
+    cluster: QemuCluster, name: str, rootfs: Path, *flags: str, source_flag: str = "--rootfs"
+) -> CompletedProcess[str]:
     """Return the CompletedProcess of `template build`."""
-    inputs = ["--rootfs", rootfs, "--kernel", DEBIAN_DIRECTORY / "vmlinuz", *flags]
+    inputs = [source_flag, rootfs, "--kernel", DEBIAN_DIRECTORY / "vmlinuz", *flags]
     inputs += ["--kernel-modules", DEBIAN_DIRECTORY / "modules"]
     inputs += ["--guest-programs", GUEST_DIRECTORY / "guest", "--memory", "512MiB", "--disk", "1GiB"]
     return cluster.run_cli("template", "build", name, *inputs, *QEMU_ARGUMENTS, *cluster.store_arguments, timeout=300)
