@@ -18,7 +18,11 @@ const MAX_SHOWN_BYTES: usize = 2000;
 /// as one does that starts a daemon.
 const START_SCRIPT: &str = r#"
 log=/tmp/start-command.log
-fail() { tail -n 20 "$log" >&2; printf '%s\n' "$output" "$1" >&2; exit 1; }
+fail() {
+  printf '%s\nstart command: %s\nready command: %s\n' \
+    "$1" "$(tail -c 1200 "$log")" "$(tail -c 500 <<<"$output")" >&2
+  exit 1
+}
 setsid /bin/bash -l -c "$1" >"$log" 2>&1 </dev/null &
 pid=$!
 until [[ $is_ready ]]; do
