@@ -41,12 +41,12 @@ The second row was the first design, and it gained nothing under congestion: the
 The congested store stays congested, since the moved VMs are evicted later. Missed requests were 1,177 against 1,349, and the downloads doubled to 1,097 GB. Returns to
 a running VM took 26 to 30 s at p99 instead of 0.1 s, with the same maximum of about 50 s. None of those is in the first 100 s, which contain all migrations. The cause is not diagnosed.
 
-With migration `combined` passes too, and `hosts-return-empty` fails only its minimum number of evictions. The built-in scenarios keep evicting, since they test that wave.
+With migration `combined` passes too, and `hosts-return-empty` fails only its minimum number of evictions. `fleet-roll-full` with migration was stopped after 1,000 s on an overloaded machine, without a result. The built-in scenarios keep evicting, since they test that wave.
 
 ## Measurements
 
 `docs/migration.md` has the comparison on processes. A QEMU guest under emulation that printed a line every 10 ms moved 7 MiB in four rounds. Its last round of 1.2 MiB took 41 to
-46 ms, and loading its device state 28 to 31 ms. Nothing was measured between machines.
+46 ms, and loading its device state 28 to 31 ms. Through a `fleet roll` of three hosts with four such guests and six moves, all 20 streams of the Python SDK had each numbered line once. Nothing was measured between machines.
 
 ## Failures on the way
 
