@@ -56,7 +56,7 @@ The guess that packs with over four holes fall back to a whole read was wrong: t
 | Option | Result |
 |---|---|
 | Pins alone | p99 12.6 s, 174 GB downloaded. Detailed: 3.3 s. |
-| **Complete and pin the packs at 3/4 of the idle timeout** | p99 1.0 s, 168 GB; 1.7 and 1.0 s on seeds 1 and 2. Each pack is read from the disk twice, and a VM that is used again may have downloaded holes for nothing. |
+| **Complete and pin the packs at 3/4 of the idle timeout** | p99 1.0 s, 168 GB; 1.7 and 1.0 s on seeds 1 and 2. Detailed: 1.2 s. Each pack is read from the disk twice, and a VM that is used again may have downloaded holes for nothing. |
 | An early read-back that counts for the eviction | Not built. Damage after that read would go unnoticed, whereas a pin covers it. |
 | The loader reads whole packs | Not built. Every resume would pay for dead frames, up to 0.9 times the live ones, ahead of pages that the guest needs. |
 
