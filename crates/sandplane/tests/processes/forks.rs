@@ -135,5 +135,7 @@ async fn commands_name_a_snapshot_and_start_sessions_from_it() {
         ErrorCode::InvalidRequest,
     );
     let request = ForkSession { idle: true, ..create_request("many", 1000) };
-    fork_sandbox(&cluster, &child, &request).await[999].verify().await;
+    let mut forks = cluster.client.fork_session(&child.id, &request).await.unwrap();
+    assert_eq!((forks.sessions.len(), forks.start_errors), (1000, [].into()));
+    child.derive_child(forks.sessions.remove(999)).verify().await;
 }
