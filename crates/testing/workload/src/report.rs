@@ -54,6 +54,8 @@ macro_rules! define_kinds {
 }
 
 define_kinds! {
+    /// Every return that did not find its VM, whatever its other kind.
+    AllResumes = "all_resumes",
     /// Resume of an idle session with a stable working set, on a host other than its previous one,
     /// that waited for the store or was missed.
     ColdResume = "cold_resume" [ColdResumeBind, ColdResumeAnswer],

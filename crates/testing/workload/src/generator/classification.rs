@@ -89,6 +89,10 @@ impl Generator {
         let mut measurements = self.context.progress.lock();
         measurements.add_sample(kind, Sample::new(answer.start, answer.latency));
         if LatencyKind::RETURNS.contains(&kind) {
+            if kind != LatencyKind::ReturnDuringUpload {
+                let sample = Sample::new(answer.start, answer.latency);
+                measurements.add_sample(LatencyKind::AllResumes, sample);
+            }
             let FirstAnswer { start, bind_latency, latency, .. } = answer;
             let session = self.population.get_session_id(index);
             measurements.returns.push(Return { session, kind, start, bind_latency, latency });
