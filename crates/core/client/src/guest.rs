@@ -1,16 +1,16 @@
 //! Requests to a session's guest.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use http::Method;
+use http::{HeaderValue, Method};
+use parking_lot::Mutex;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::guest::{
     BackgroundWrites, Device, Digest, DigestRequest, GuestStatus, WRITE_SEQUENCE_HEADER,
 };
-use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
+use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER, STORE_SOURCE};
 
 use crate::exchange::{Request, decode_json, require_success};
 use crate::guest_route::{Route, SessionRoute};
@@ -33,7 +33,8 @@ pub struct GuestRead {
 pub struct Guest {
     client: Client,
     route: Arc<Route>,
-    is_peer_restored: Arc<AtomicBool>,
+    /// The [`RESTORE_SOURCE_HEADER`] of the latest response.
+    restore_source: Arc<Mutex<Option<HeaderValue>>>,
 }
 
 impl Client {
@@ -61,7 +62,7 @@ impl Client {
     }
 
     fn create_guest(&self, route: Route) -> Guest {
-        Guest { client: self.clone(), route: Arc::new(route), is_peer_restored: Arc::default() }
+        Guest { client: self.clone(), route: Arc::new(route), restore_source: Arc::default() }
     }
 }
 
@@ -144,14 +145,17 @@ impl Guest {
     /// Returns whether, as of this handle's latest response, another host's cache had supplied all of the
     /// session's own data for which the VM has waited.
     pub fn is_peer_restored(&self) -> bool {
-        self.is_peer_restored.load(Ordering::Relaxed)
+        self.restore_source.lock().as_ref().is_some_and(|source| source == PEER_SOURCE)
+    }
+
+    /// Returns whether, as of this handle's latest response, a page fault of the VM had needed the store.
+    pub fn has_store_fault(&self) -> bool {
+        self.restore_source.lock().as_ref().is_some_and(|source| source == STORE_SOURCE)
     }
 
     async fn send(&self, request: &Request) -> Result<http::Response<Bytes>, ClientError> {
         let response = self.route.send(&self.client, request).await?;
-        let source = response.headers().get(RESTORE_SOURCE_HEADER);
-        self.is_peer_restored
-            .store(source.is_some_and(|source| source == PEER_SOURCE), Ordering::Relaxed);
+        *self.restore_source.lock() = response.headers().get(RESTORE_SOURCE_HEADER).cloned();
         Ok(response)
     }
 }

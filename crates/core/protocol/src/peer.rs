@@ -16,10 +16,12 @@ use crate::{ApiError, ErrorCode, Token, TokenSet};
 pub const PEER_READ_PATH: &str = "/node/v5/peer-read";
 
 /// Is [`PEER_SOURCE`] in a guest's response if all of the session's own data for which its VM has waited
-/// came from a peer.
+/// came from a peer, and otherwise [`STORE_SOURCE`] if one of its page faults has missed the cache.
 pub const RESTORE_SOURCE_HEADER: &str = "sandplane-restore-source";
 /// See [`RESTORE_SOURCE_HEADER`].
 pub const PEER_SOURCE: &str = "peer";
+/// See [`RESTORE_SOURCE_HEADER`].
+pub const STORE_SOURCE: &str = "store";
 
 /// Asks a host for unverified bytes from its cache.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]

@@ -111,6 +111,8 @@ pub(crate) struct VmSlot {
     pub(crate) peer: Mutex<Option<Arc<Peer>>>,
     /// Set once the VM has been the source of a migration.
     pub(crate) migration_requests: Mutex<Option<crate::vm::migration::source::RequestQueue>>,
+    /// Whether a page fault of the VM has missed the cache.
+    pub(crate) has_store_fault: AtomicBool,
     /// Alive while the VM may lack a page.
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// The pages that the host's disk has lost, and whose repair has failed.
@@ -302,6 +304,7 @@ impl Host {
             vm: Mutex::new(None),
             peer: Mutex::default(),
             migration_requests: Mutex::default(),
+            has_store_fault: false.into(),
             paging: Mutex::default(),
             unrepairable_pages: Mutex::default(),
             task_signal: Notify::new(),

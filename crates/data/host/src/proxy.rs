@@ -3,6 +3,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
-use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER};
+use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER, STORE_SOURCE};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
@@ -210,6 +211,10 @@ pub(crate) async fn proxy_request(
     if open_request.slot.peer.lock().as_ref().is_some_and(|peer| peer.has_served_all_urgent_reads())
     {
         response.headers_mut().insert(RESTORE_SOURCE_HEADER, HeaderValue::from_static(PEER_SOURCE));
+    } else if open_request.slot.has_store_fault.load(Ordering::Relaxed) {
+        response
+            .headers_mut()
+            .insert(RESTORE_SOURCE_HEADER, HeaderValue::from_static(STORE_SOURCE));
     }
     let is_unmarked_stream = is_event_stream(&response);
     let guard_body =

@@ -27,6 +27,11 @@ impl GuestRoute {
     pub fn is_peer_restored(&self) -> bool {
         self.guest.is_peer_restored()
     }
+
+    /// See [`Guest::has_store_fault`].
+    pub fn has_store_fault(&self) -> bool {
+        self.guest.has_store_fault()
+    }
 }
 
 /// One client's handle to a session.

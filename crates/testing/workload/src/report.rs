@@ -56,8 +56,7 @@ macro_rules! define_kinds {
 define_kinds! {
     /// Every return that did not find its VM, whatever its other kind.
     AllResumes = "all_resumes",
-    /// Resume of an idle session with a stable working set, on a host other than its previous one,
-    /// that waited for the store or was missed.
+    /// Resume of an idle session with a stable working set, that waited for the store or was missed.
     ColdResume = "cold_resume" [ColdResumeBind, ColdResumeAnswer],
     /// The same with a working set that changes.
     ChangingColdResume = "changing_cold_resume" [ChangingColdResumeBind, ChangingColdResumeAnswer],
@@ -67,7 +66,7 @@ define_kinds! {
     ChangingPeerResume = "changing_peer_resume" [ChangingPeerResumeBind, ChangingPeerResumeAnswer],
     /// Resume of an idle session that was never resumed before.
     FirstResume = "first_resume" [FirstResumeBind, FirstResumeAnswer],
-    /// Resume of an idle session with a stable working set, on its previous host.
+    /// Resume of an idle session with a stable working set, from the cache of its previous host.
     SameHostResume = "same_host_resume" [SameHostResumeBind, SameHostResumeAnswer],
     /// The same with a working set that changes.
     ChangingSameHostResume = "changing_same_host_resume"

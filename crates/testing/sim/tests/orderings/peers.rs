@@ -124,3 +124,22 @@ fn read_token_opens_no_object_outside_its_snapshot() {
         script.client.delete_session(&other.id, None).await.unwrap();
     });
 }
+
+#[test]
+fn response_names_the_store_only_after_a_fault_has_missed_the_cache() {
+    let mut config = create_slow_store_config();
+    (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (0, 0);
+    for (host_number, expected) in [(1, false), (2, true)] {
+        run_script(&config, &[], async |script| {
+            evict_session(script).await;
+            let host = Some(script.cluster.get_host_id(host_number));
+            let request = ResumeSession { host, skip_peers: true, ..ResumeSession::default() };
+            let session = script.session.resume(&request).await.unwrap();
+            script.check_contents(1).await;
+            script.sleep(STORE_LATENCY).await;
+            let guest = script.client.open_bound_guest(&session.binding.unwrap());
+            guest.get_status().await.unwrap();
+            assert_eq!(guest.has_store_fault(), expected);
+        });
+    }
+}

@@ -39,7 +39,8 @@ pub(super) struct FirstAnswer {
     pub(super) bind_latency: Option<Duration>,
     /// Of the binding that the load had before.
     pub(super) previous_epoch: Epoch,
-    pub(super) is_on_previous_host: bool,
+    /// Whether it has a new VM on its previous host, for which the store has served no page fault.
+    pub(super) is_from_own_cache: bool,
     /// Whether its host reported that a peer had supplied the data.
     pub(super) is_peer_restored: bool,
     /// `None` if only the history can tell.
@@ -70,7 +71,7 @@ impl Generator {
         };
         let class = self.population.get_class(index);
         let is_changing = class.working_set.change_share.0 > 0.0;
-        let kind = match (state, answer.is_on_previous_host, is_changing) {
+        let kind = match (state, answer.is_from_own_cache, is_changing) {
             _ if class.is_background => LatencyKind::BackgroundReturn,
             (FoundState::Running, ..) => LatencyKind::RunningVm,
             (FoundState::Uploading, ..) => LatencyKind::ReturnDuringUpload,

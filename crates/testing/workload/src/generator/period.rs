@@ -230,7 +230,9 @@ impl SessionDriver<'_> {
             latency: result.is_ok().then(|| attempt.get_latency(runtime.now())),
             bind_latency: attempt.bind_latency,
             previous_epoch,
-            is_on_previous_host: !has_same_vm && self.state.host == previous_host,
+            is_from_own_cache: !has_same_vm
+                && self.state.host == previous_host
+                && !self.state.route.as_ref().is_some_and(|route| route.has_store_fault()),
             is_peer_restored: result.is_ok()
                 && self.state.route.as_ref().is_some_and(|route| route.is_peer_restored()),
             known_state: match was_idle {

@@ -1,6 +1,7 @@
 //! Serving a VM's page faults, several at a time.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{self, Fuse, FusedFuture};
@@ -61,6 +62,7 @@ impl Paging {
             let (Job { fault, started_at }, result) = select_biased! {
                 (job, result) = cache_jobs.select_next_some() => match result {
                     Ok(None) if store_queue.len() < MAX_QUEUED_FAULTS => {
+                        self.slot.has_store_fault.store(true, Ordering::Relaxed);
                         store_queue.push_back(job);
                         continue;
                     }
