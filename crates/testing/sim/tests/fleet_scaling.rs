@@ -49,8 +49,11 @@ fn assert_agreement(name: &str, scaled: &RunReport, expected: &RunReport) {
 
 #[test]
 fn fine_pages_agree_with_real_pages_on_stable_and_changing_working_sets() {
-    let [real, fine] = ["", "bytes_per_page = '128KiB'"]
-        .map(|simulation| run_scenario(&create_text("48MiB", "6MiB", simulation)));
+    // With two hosts, each would have pinned the packs. A smaller VM would be loaded before most faults.
+    let [real, fine] = ["", "bytes_per_page = '128KiB'"].map(|simulation| {
+        let text = create_text("192MiB", "6MiB", simulation);
+        run_scenario(&text.replace("host_count = 2", "host_count = 24"))
+    });
     assert_agreement("cold_resume_p50_seconds", &fine, &real);
     assert_agreement("changing_resume_p50_seconds", &fine, &real);
     let get_median = |class| real.measurements[&format!("{class}_p50_seconds")];
