@@ -5,6 +5,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -41,6 +42,16 @@ impl PendingConfirmations {
     }
 }
 
+/// Prevents the confirmation of a stream that the adapter closes itself. It is an extension of the response.
+#[derive(Clone, Default)]
+pub(crate) struct ConfirmationCancellation(Arc<AtomicBool>);
+
+impl ConfirmationCancellation {
+    pub(crate) fn cancel_confirmation(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
 /// Returns `response` unchanged unless the agent asks for a confirmation.
 pub(crate) fn confirm_after_disconnect(
     mut response: Response,
@@ -53,6 +64,8 @@ pub(crate) fn confirm_after_disconnect(
     let Some(path) = path.as_ref().and_then(|it| it.to_str().ok()?.strip_prefix('/')) else {
         return response;
     };
+    let cancellation = ConfirmationCancellation::default();
+    response.extensions_mut().insert(cancellation.clone());
     response.map(|body| {
         Body::from_stream(ConfirmedStream {
             chunks: Some(body.into_data_stream()),
@@ -63,6 +76,7 @@ pub(crate) fn confirm_after_disconnect(
             runtime: runtime.clone(),
             confirmations: confirmations.clone(),
             failure,
+            cancellation,
         })
     })
 }
@@ -79,6 +93,7 @@ struct ConfirmedStream {
     runtime: Runtime,
     confirmations: PendingConfirmations,
     failure: ConnectionFailure,
+    cancellation: ConfirmationCancellation,
 }
 
 impl Stream for ConfirmedStream {
@@ -97,7 +112,9 @@ impl Stream for ConfirmedStream {
 
 impl Drop for ConfirmedStream {
     fn drop(&mut self) {
-        let is_disconnect = self.is_waiting && !self.failure.has_occurred();
+        let is_disconnect = self.is_waiting
+            && !self.failure.has_occurred()
+            && !self.cancellation.0.load(Ordering::Relaxed);
         let Some(chunks) = self.chunks.take().filter(|_| is_disconnect) else { return };
         let Self { binding, path, counter, .. } = &*self;
         let uri = format!("{}/{path}?event_count={}", binding.url, counter.frame_count);

@@ -20,6 +20,7 @@ mod logs;
 mod metrics;
 mod network;
 mod options;
+mod pauses;
 mod python;
 mod reattachment;
 mod response_length;
@@ -44,6 +45,7 @@ use crate::confirmation::PendingConfirmations;
 pub use crate::credentials::API_KEY_PREFIX;
 use crate::credentials::Credentials;
 use crate::error::E2bError;
+use crate::pauses::PendingPauses;
 pub use crate::python::is_python_stream;
 use crate::session_cache::SessionCache;
 use crate::signature::SearchLimit;
@@ -58,6 +60,7 @@ struct Adapter {
     domain: String,
     sessions: SessionCache,
     confirmations: PendingConfirmations,
+    pauses: PendingPauses,
     search_limit: Arc<SearchLimit>,
     rollback_policy: Option<RollbackPolicy>,
 }
@@ -68,6 +71,7 @@ pub struct AdapterState {
     gateway_key: Option<Token>,
     sessions: SessionCache,
     confirmations: PendingConfirmations,
+    pauses: PendingPauses,
     rollback_policy: Option<RollbackPolicy>,
 }
 
@@ -100,6 +104,7 @@ pub fn create_router(
         domain,
         sessions: state.sessions,
         confirmations: state.confirmations,
+        pauses: state.pauses,
         search_limit: Arc::default(),
         tenant: TenantName::default(),
         gateway_key: state.gateway_key,

@@ -174,6 +174,7 @@ pub(crate) async fn pause_sandbox(
         {
             return Err(adapter.explain_failure(&id, error).await);
         }
+        let _pause = adapter.pauses.register_pause(&adapter.tenant, &id);
         session = require_live(adapter.client.wait_for_eviction(&id, session.epoch).await?)?;
     }
     if session.rollback_required || session.resume_rolls_back {

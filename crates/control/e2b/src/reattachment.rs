@@ -1,10 +1,14 @@
 //! Continuing a command's stream after its connection to the guest has ended, as in a migration.
 //!
 //! The agent names the position of each event, so the client gets every byte once.
+//!
+//! A pause waits for the guest's open requests, so an idle stream closes its connection during one.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use futures::stream;
 use http::HeaderValue;
 use sandplane_guest_agent::{
@@ -12,16 +16,20 @@ use sandplane_guest_agent::{
     is_streaming_call,
 };
 use sandplane_lifecycle::SessionId;
-use sandplane_runtime::{Backoff, Body, ConnectionFailure, Request, Response};
+use sandplane_runtime::{Backoff, Body, ConnectionFailure, Instant, Request, Response};
 use serde_json::Value;
 
 use crate::Adapter;
+use crate::confirmation::ConfirmationCancellation;
 use crate::error::E2bError;
 use crate::forwarding::{Delivery, create_fence};
 
 const START_PATH: &str = "/process.Process/Start";
 /// Covers the longest freeze of a migration, and a restart of the host agent.
 const REATTACH_TIMEOUT: Duration = Duration::from_secs(20);
+/// A command without an event for this long does not delay a pause. It equals the default grace period of an
+/// eviction, so a command that races with a pause still has that long to finish.
+const IDLE_STREAM_AGE: Duration = Duration::from_secs(5);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -35,6 +43,9 @@ struct CommandStream {
     rollback_count: u64,
     failure: ConnectionFailure,
     events: CommandEvents,
+    cancellation: Option<ConfirmationCancellation>,
+    /// Of the latest event other than a keepalive.
+    event_time: Instant,
 }
 
 pub(crate) fn is_command_stream(request: &Request) -> bool {
@@ -58,6 +69,7 @@ impl Adapter {
         else {
             return Ok(response);
         };
+        let cancellation = response.extensions_mut().remove();
         Ok(response.map(|body| {
             let stream = CommandStream {
                 adapter: self.clone(),
@@ -65,6 +77,8 @@ impl Adapter {
                 rollback_count,
                 failure,
                 events: CommandEvents::new(body, Some(agent_start_id)),
+                cancellation,
+                event_time: self.runtime.now(),
             };
             Body::from_stream(stream::try_unfold(Some(stream), async |stream| {
                 let Some(mut stream) = stream else { return Ok::<_, StreamCut>(None) };
@@ -81,13 +95,37 @@ impl CommandStream {
     async fn read_message(&mut self) -> Result<Value, StreamCut> {
         let runtime = self.adapter.runtime.clone();
         loop {
-            match self.events.read_message().await {
+            match self.read_until_pause().await {
                 Err(_)
                     if runtime.timeout(REATTACH_TIMEOUT, self.reattach()).await == Ok(Some(())) => {
                 }
                 result => return result,
             }
         }
+    }
+
+    /// Reads from the current connection. If a pause finds it idle, reports a cut after that pause.
+    async fn read_until_pause(&mut self) -> Result<Value, StreamCut> {
+        let Adapter { runtime, pauses, tenant, .. } = &*self.adapter;
+        let (id, idle_time) = (&self.id, self.event_time + IDLE_STREAM_AGE);
+        let pause = async {
+            runtime.sleep_until(idle_time).await;
+            pauses.wait_for_state(tenant, id, true).await;
+        };
+        if let Either::Left((result, _)) =
+            select(pin!(self.events.read_message()), pin!(pause)).await
+        {
+            if result.as_ref().is_ok_and(|message| message["event"].get("keepalive").is_none()) {
+                self.event_time = runtime.now();
+            }
+            return result;
+        }
+        if let Some(cancellation) = &self.cancellation {
+            cancellation.cancel_confirmation();
+        }
+        self.events.close_connection();
+        pauses.wait_for_state(tenant, id, false).await;
+        self.events.read_message().await
     }
 
     /// Continues the stream, unless the guest or its agent has stopped. It resumes no sandbox.
@@ -107,7 +145,8 @@ impl CommandStream {
                 .send_request(id, binding, create_fence(rollbacks, &session), "", request)
                 .await
             {
-                Ok(Delivery::Answered(response)) => {
+                Ok(Delivery::Answered(mut response)) => {
+                    self.cancellation = response.extensions_mut().remove();
                     return self.events.continue_with(response).then_some(());
                 }
                 Ok(Delivery::Refused(_)) | Err(_) => backoff.wait(&adapter.runtime).await,

@@ -93,6 +93,7 @@ impl Adapter {
             domain: self.domain.clone(),
             sessions: self.sessions.with_tenant(tenant.clone()),
             confirmations: self.confirmations.clone(),
+            pauses: self.pauses.clone(),
             search_limit: self.search_limit.clone(),
             rollback_policy: self.rollback_policy,
             tenant,

@@ -64,6 +64,11 @@ impl CommandEvents {
         request.body(encode_message_frame(&json!({ "process": { "pid": self.pid? } })).into()).ok()
     }
 
+    /// Closes the connection, after which [`Self::read_message`] reports a cut.
+    pub fn close_connection(&mut self) {
+        self.messages = FrameReader::from_response(Body::empty());
+    }
+
     /// Continues with the `response` to that request. Returns `false` if the agent has restarted.
     pub fn continue_with(&mut self, response: Response<Body>) -> bool {
         let is_same_agent =
