@@ -12,7 +12,7 @@ use sandplane_snapshot::ImageCapture;
 use sandplane_vm::{
     Capture, Device, Geometry, PAGE_BYTES, PageSets, RoaringBitmap, Vm, VmDriver, VmError,
 };
-use sandplane_vm_qemu::{QemuSettings, TemplateInputs, build_template};
+use sandplane_vm_qemu::{Accelerator, QemuSettings, TemplateInputs, build_template};
 use tempfile::TempDir;
 use tokio::sync::OnceCell;
 
@@ -27,8 +27,18 @@ pub(crate) fn get_input_path(path: &str) -> PathBuf {
     Path::new(&directory.expect("SANDPLANE_GUEST_CACHE is not set; run .ci/qemu")).join(path)
 }
 
+/// `templates/self-test` chooses the accelerator.
 pub(crate) fn get_settings() -> QemuSettings {
-    QemuSettings { program: get_input_path("qemu/qemu-system-x86_64"), ..QemuSettings::default() }
+    let accelerator = match std::env::var("SANDPLANE_TEST_ACCELERATOR").ok().as_deref() {
+        None | Some("tcg") => Accelerator::Tcg,
+        Some("kvm") => Accelerator::Kvm,
+        Some(name) => panic!("SANDPLANE_TEST_ACCELERATOR is {name:?}; expected kvm or tcg"),
+    };
+    QemuSettings {
+        program: get_input_path("qemu/qemu-system-x86_64"),
+        accelerator,
+        ..QemuSettings::default()
+    }
 }
 
 /// Returns inputs whose agent is `agent.py`, and the directory that holds the guest's programs.
