@@ -16,5 +16,8 @@ frees no space in the supervisor's file.
 **Test:** `trimmed_file_leaves_the_next_capture_and_no_earlier_one`, `discard_zeroes_exactly_its_sectors`,
 `lazy_guest_trims_missing_pages_for_good` and the case `sdk/deleted_files_stay_in_snapshot`.
 
-**Rejected:** Holes in the supervisor's file, which would need their own undo, checksums and overflow. Mounting with `discard` by
-default, which adds that write to every deletion.
+**Rejected:** Holes in the supervisor's file, which would need their own undo, checksums and overflow.
+
+**Default:** Mounting with `discard` was at first rejected, because it adds that write to every deletion. Without it, a file of 32 MiB
+that is replaced 12 times retained 175 MiB, and with it 43 MiB (`sdk/rewritten_file_grows_snapshot`, one run each), so new templates
+use it. Replacing a file of 16 MiB with `dd conv=fsync` takes as long as before: 0.28 to 0.38 s against 0.35 to 0.45 s.

@@ -48,7 +48,8 @@ pub(crate) fn prepare_system() -> anyhow::Result<()> {
     mount_file_system("devtmpfs", "devtmpfs", "/dev", c"")?;
     load_modules()?;
     wait_for_device(DISK_PATH, || Path::new(DISK_PATH).exists().then_some(()))?;
-    mount_file_system(DISK_PATH, "ext4", NEW_ROOT, c"")?;
+    // Without `discard`, the blocks of deleted files would stay in every later snapshot.
+    mount_file_system(DISK_PATH, "ext4", NEW_ROOT, c"discard")?;
     let mut agent = File::open(AGENT_PATH).context("cannot open the guest agent")?;
     let environment = fs::read(TEMPLATE_ENVIRONMENT_NAME).unwrap_or_default();
     // The initramfs occupies guest memory until its files are removed.
