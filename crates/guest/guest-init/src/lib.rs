@@ -54,6 +54,12 @@ const SOCKET_BUFFER_BYTES: u32 = 32 << 10;
 /// A buffer must hold several segments, or each one waits for a delayed acknowledgement.
 const MAX_SEGMENT_BYTES: libc::c_int = 8 << 10;
 
+/// The most that the guest's virtio-serial driver sends in one `write`.
+pub const PORT_WRITE_BYTES: usize = 32 << 10;
+const FRAME_HEADER_BYTES: usize = 12;
+/// A full `yamux` frame takes one `write`, and so one notification of QEMU and one interrupt.
+const FRAME_BODY_BYTES: usize = PORT_WRITE_BYTES - FRAME_HEADER_BYTES;
+
 /// Marks the start of a connection on the data port.
 pub type Nonce = [u8; 16];
 
@@ -139,6 +145,7 @@ pub fn create_connection<T: AsyncRead + AsyncWrite + Unpin>(
     let mut config = yamux::Config::default();
     config.set_max_connection_receive_window(None).set_max_num_streams(MAX_STREAM_COUNT);
     config.set_max_connection_receive_window(Some(RECEIVE_WINDOW_BYTES));
+    config.set_split_send_size(FRAME_BODY_BYTES);
     yamux::Connection::new(port.compat(), config, mode)
 }
 

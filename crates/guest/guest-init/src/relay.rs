@@ -6,8 +6,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy_bidirectional};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy_bidirectional_with_sizes};
 use tokio_util::compat::{Compat, FuturesAsyncReadCompatExt};
+
+use crate::FRAME_BODY_BYTES;
 
 const RESET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,7 +21,8 @@ pub async fn relay_stream(
 ) -> io::Result<()> {
     let state = Mutex::new(StreamState { stream: stream.compat(), is_write_closed: false });
     let mut stream = HostStream(&state);
-    let mut copy = pin!(copy_bidirectional(&mut stream, agent));
+    let mut copy =
+        pin!(copy_bidirectional_with_sizes(&mut stream, agent, FRAME_BODY_BYTES, FRAME_BODY_BYTES));
     // No read sees the reset while `agent` does not read.
     while !state.lock().is_reset() {
         if let Ok(result) = tokio::time::timeout(RESET_POLL_INTERVAL, &mut copy).await {

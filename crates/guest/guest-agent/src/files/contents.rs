@@ -12,14 +12,12 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use http::header;
 use serde::Deserialize;
-use tokio_util::io::ReaderStream;
 
+use super::chunks::{SMALL_CHUNK_BYTES, read_chunks};
 use super::run_blocking;
 use crate::account::{Account, Accounts};
 use crate::error::{AgentError, IoContext, reject_argument};
 use crate::{Agent, FILE_SIZE_HEADER};
-
-const READ_CHUNK_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize)]
 pub(super) struct FileQuery {
@@ -44,20 +42,19 @@ pub(super) async fn read_file(
     let path = query.find_account(&agent)?.resolve_path(query.require_path()?);
     let (first_chunk, file, size) = run_blocking(move || read_first_chunk(&path)).await?;
     let content_type = [(header::CONTENT_TYPE, "application/octet-stream")];
-    if first_chunk.len() < READ_CHUNK_BYTES {
+    if first_chunk.len() < SMALL_CHUNK_BYTES {
         return Ok((content_type, first_chunk).into_response());
     }
     // The size of a file in `/proc` is 0.
-    let size_header = (size >= READ_CHUNK_BYTES as u64).then_some([(FILE_SIZE_HEADER, size)]);
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), READ_CHUNK_BYTES);
-    let body = Body::from_stream(stream::iter([Ok(first_chunk.into())]).chain(chunks));
+    let size_header = (size >= SMALL_CHUNK_BYTES as u64).then_some([(FILE_SIZE_HEADER, size)]);
+    let body = Body::from_stream(stream::iter([Ok(first_chunk.into())]).chain(read_chunks(file)));
     Ok((content_type, size_header, body).into_response())
 }
 
 /// Also returns the file and its size. An error after the response's head could not name its cause.
 fn read_first_chunk(path: &Path) -> Result<(Vec<u8>, File, u64), AgentError> {
-    let (file, mut chunk) = (open_regular_file(path)?, Vec::with_capacity(READ_CHUNK_BYTES));
-    (&file).take(READ_CHUNK_BYTES as u64).read_to_end(&mut chunk).with_path("read", path)?;
+    let (file, mut chunk) = (open_regular_file(path)?, Vec::with_capacity(SMALL_CHUNK_BYTES));
+    (&file).take(SMALL_CHUNK_BYTES as u64).read_to_end(&mut chunk).with_path("read", path)?;
     let size = file.metadata().with_path("read", path)?.len();
     Ok((chunk, file, size))
 }

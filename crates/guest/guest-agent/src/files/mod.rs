@@ -4,6 +4,7 @@
 //! home directory, and owns what the request creates.
 
 mod attributes;
+mod chunks;
 mod contents;
 mod durability;
 mod entry;

@@ -17,10 +17,10 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, Uri, header};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::attributes::{FileMetadata, parse_metadata, replace_metadata};
+use super::chunks::ChunkWriter;
 use super::contents::FileQuery;
 use super::durability::sync_directory;
 use super::entry::get_file_name;
@@ -170,15 +170,14 @@ async fn write_file(
     })
     .await?;
     replace_metadata(&staged.file, metadata).with_path("set the metadata of", &path)?;
-    let mut file = tokio::fs::File::from_std(staged.file.try_clone().with_path("write", &path)?);
+    let mut writer = ChunkWriter::new(staged.file.try_clone().with_path("write", &path)?);
     let mut chunks = pin!(chunks.map(|chunk| chunk.map_err(reject_argument)));
     while let Some(chunk) = chunks.next().await {
-        file.write_all(&chunk?).await.with_path("write", &path)?;
+        writer = writer.write_data(&chunk?).await.with_path("write", &path)?;
     }
-    file.flush().await.with_path("write", &path)?;
     // The commit cannot be cancelled, so its long step comes first. A request that a freeze cuts
     // during that step then cannot replace a later upload.
-    file.sync_data().await.with_path("write", &path)?;
+    writer.sync_file().await.with_path("write", &path)?;
     directories.insert(staged.get_directory().to_owned());
     let mut entry =
         json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() });

@@ -9,10 +9,12 @@ use std::time::Duration;
 use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
-    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, NetworkConfig, Nonce, create_agent_socket,
-    create_connection, relay_stream, skip_past_nonce,
+    CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, NetworkConfig, Nonce, PORT_WRITE_BYTES,
+    create_agent_socket, create_connection, relay_stream, skip_past_nonce,
 };
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::TcpSocket;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::connections::abort_external_connections;
@@ -26,6 +28,10 @@ const AGENT_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr:
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A stream waits this many times for an agent that is starting.
 const MAX_CONNECT_ATTEMPTS: u32 = 2400;
+/// Linux doubles it. It lets this process and the agent alternate less often during a transfer.
+const LARGE_SOCKET_BUFFER_BYTES: u32 = 192 << 10;
+/// Bounds the memory of all streams: further ones keep the buffers of `create_agent_socket`.
+static LARGE_BUFFER_PERMITS: Semaphore = Semaphore::const_new(8);
 
 pub(crate) async fn serve_host() -> anyhow::Result<()> {
     let mut control_port = BufReader::new(SerialPort::open(CONTROL_PORT_NAME)?);
@@ -85,6 +91,8 @@ async fn serve_connection(port: SerialPort, nonce: Nonce) -> anyhow::Result<()> 
     let mut port = BufReader::new(port);
     port.write_all(&nonce).await?;
     skip_past_nonce(&mut port, nonce).await?;
+    // `yamux` writes the header and the body of a frame separately.
+    let port = BufWriter::with_capacity(PORT_WRITE_BYTES, port);
     let mut connection = create_connection(port, yamux::Mode::Server);
     let mut streams = JoinSet::new();
     while let Some(stream) = poll_fn(|context| connection.poll_next_inbound(context)).await {
@@ -94,10 +102,20 @@ async fn serve_connection(port: SerialPort, nonce: Nonce) -> anyhow::Result<()> 
     Ok(())
 }
 
+fn create_stream_socket(has_large_buffers: bool) -> io::Result<TcpSocket> {
+    let socket = create_agent_socket()?;
+    if has_large_buffers {
+        socket.set_send_buffer_size(LARGE_SOCKET_BUFFER_BYTES)?;
+        socket.set_recv_buffer_size(LARGE_SOCKET_BUFFER_BYTES)?;
+    }
+    Ok(socket)
+}
+
 async fn forward_stream(stream: yamux::Stream) -> io::Result<()> {
+    let permit = LARGE_BUFFER_PERMITS.try_acquire();
     let mut attempt_count = 1;
     let mut agent = loop {
-        match create_agent_socket()?.connect(AGENT_ADDRESS).await {
+        match create_stream_socket(permit.is_ok())?.connect(AGENT_ADDRESS).await {
             Err(_) if attempt_count < MAX_CONNECT_ATTEMPTS => tokio::time::sleep(RETRY_DELAY).await,
             result => break result?,
         }
