@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A pause must not wait for the stream of a command that has long been silent.
 
-Steps: with a grace period that exceeds the pause's timeout, start a background command that has printed a line and waits
+Steps: with a grace period that exceeds the pause's timeout, start a background command that prints a line and waits
 for input. Pause the sandbox, resume it, connect to the command and send the input.
 Expected: the pause succeeds, the old handle fails, and the new one has all output.
 """
