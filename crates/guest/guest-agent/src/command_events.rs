@@ -64,9 +64,10 @@ impl CommandEvents {
         request.body(encode_message_frame(&json!({ "process": { "pid": self.pid? } })).into()).ok()
     }
 
-    /// Closes the connection, after which [`Self::read_message`] reports a cut.
+    /// Closes the connection, after which [`Self::read_message`] reports a cut that cannot be continued.
     pub fn close_connection(&mut self) {
         self.messages = FrameReader::from_response(Body::empty());
+        self.replay_offset = None;
     }
 
     /// Continues with the `response` to that request. Returns `false` if the agent has restarted.
