@@ -28,7 +28,7 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | `r15_replica_marks_its_store` was removed | Its cause was not traced. `orderings/wrong_store.rs` still fails for any write but a challenge to a wrong store. |
 | Partition of 117 to 115 s, round trips of 50 to 25 s and of 9.5 to 3 s | **The promise was lowered, and the product is unchanged.** The last two cases now run their former controls. The first has 2 s more of observation. |
 | Four E2B cases assert the behavior that they reported as a bug | Limits. Each gained an assertion that nothing is lost or rolled back, but a fix would now fail it. |
-| CI runs the lease tests after its concurrent steps, and lowers the priority of the simulations | **Two tests that failed under load no longer get that load**, and [the cause is open](bugs/slow-lease-tests-under-load.md). `.ci/cpu-load` still runs them beside busy loops. |
+| CI runs the lease tests after its concurrent steps, and lowers the priority of the simulations | **Two tests that failed under load no longer get that load**, although [a cause](bugs/slow-lease-tests-under-load.md) has been fixed since. `.ci/cpu-load` still runs them beside busy loops. |
 | `.ci/cases` omits the expected failures | They could not fail CI. The one that remains is now run only by hand. |
 | `failed_writeback_ends_eager_guest_without_file_attributes` passes if the host refuses the guest | That refusal is the fix, and its message is checked. No guest runs in that case any more. |
 | Three tests of an idle timeout wait for the archive | A documented loss of the last update, which one test asserts |
@@ -37,7 +37,6 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | A recovery in `swarm` has no copied bucket if a majority of replicas can use the wrong store | That combination left the sweep, because the monitor knows only one true store. Its scripted test moves all nodes together. The case `recovery_in_copy_records_foreign_upload` leaves the hosts on the original, without further faults. |
 | `destroyed_during_upload` takes each PUT for a capture at or below the latest saved one as a repair | Too broad: it also exempts the upload of a replaced VM, once its successor has saved |
 | `chaos` migrates sessions, also on a drain | Its seeds have another workload, including 814 of the starved cluster. It drains a VM in use through the store only if the migration fails. |
-| `hosts-return-empty` polls its drain once, and has no minimum for its wave | The same faults, but nothing asserts that the hosts are still draining when they are erased |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
 
 ### As strict, or the mechanism is gone
@@ -66,6 +65,7 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | A migration's destination is exempt from the comparison with the saved snapshot | `migrated_contents_differ` compares it with its source, and the source's held pages are checked as for an eviction |
 | `unrequested_rollback` accepts the automatic policy with the loss's epoch; `evicted_while_in_use` uses an early eviction's own threshold | The new promises. The first now also covers dead sessions. |
 | The import's test of a given-up VM expects the checkpoint; three cases have `--read-back`; `idle-wave` has no `known_max` on evictions; a return during a drain has 200 ms | Stricter |
+| `hosts-return-empty` polls its drain once, and has no minimum for its wave | The minimum only kept the first of two polls from ending the drain. The faults and the other bounds are the same. |
 | The process test of capacity pressure accepts either victim | `orderings/pressure.rs` asserts the order |
 | The lease tests' proxies have their own threads; `dev_omits_unsaved_sessions` creates concurrently; three assertions accept any timer of a running VM; clean restarts and five replicas in the sweeps | Setups and further faults, with the same checks |
 | `restore_forgets_template` no longer expects the refusal of a second build | Rebuilds are allowed. It checks that the session keeps its image. |
