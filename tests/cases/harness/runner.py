@@ -116,6 +116,6 @@ def run_case(case_function, timeout=180):
 sys.excepthook = report_uncaught_exception
 sys.stdout.reconfigure(line_buffering=True)
 # The caller's settings must not redirect the product or the SDK to another cluster or to an HTTP proxy.
-for variable in os.environ.keys() - {"SANDPLANE_NO_PEER_READS", "SANDPLANE_READ_BACK"}:
+for variable in os.environ.keys() - {"SANDPLANE_NO_PEER_READS", "SANDPLANE_READ_BACK", "SANDPLANE_EVICT_ON_DRAIN"}:
     if variable.startswith(("SANDPLANE_", "E2B_")) or variable.lower().endswith("_proxy"):
         del os.environ[variable]

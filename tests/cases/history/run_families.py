@@ -2,6 +2,7 @@
 """Check families of forks against docs/recovery.md and docs/catalog.md while faults occur. See README.md."""
 
 import argparse
+import os
 import random
 import shutil
 import signal
@@ -451,7 +452,7 @@ def run_clients(cluster: Cluster, record: Record, options: argparse.Namespace) -
             client.run_step()
 
     tasks = [start_task(run_steps, client) for client in clients + quota_clients]
-    record.has_migrations = options.migrations > 0
+    record.has_migrations = options.migrations > 0 or os.environ.get("SANDPLANE_EVICT_ON_DRAIN") == "false"
     tasks += [start_task(migrate_sessions, record, stop_event) for _ in range(options.migrations)]
     inject_faults(faults, record, PROFILES.get(options.faults, options.faults).split(), options.seconds)
     stop_event.set()
