@@ -297,3 +297,27 @@ Three more runs ended in the harness, which copied a store that had not stopped 
 and its two forks, three of them after a recovery, lost at most 4.1 s of writes.
 
 Of three former replicas that continued after a recovery, one can keep running without a quorum once the others have exited.
+
+## Pins, peers, migration, tenants and automatic rollbacks
+
+A model that wrote none of the product added the promises of these features to the [history checks](../tests/cases/history/README.md). Each run took 100 to 200 s on one
+overloaded machine with stand-in VMs, and ran once. No run found a loss or a wrong answer.
+
+| Check | Faults | Seeds | Verified reads | Also |
+|---|---|---|---|---|
+| `run_load.py` | `mixed`; `single`; `mixed` with migrating drains | 501, 502, 507 | 2,936, 2,324, 2,076 | |
+| | `migration_hosts`, `migrations`, `damage_migrations` | 504 to 506 | 4,421, 2,858, 4,656 | 336 migrations |
+| `run_families.py` | `restarts`, with 15 slots | 1 | 990 | |
+| | `pins` | 2 | 2,404 | 1,028 damaged packs |
+| | Recoveries | 3 | 2,779 | 2,536 migrations |
+| | `caches`, with peers | 4 | 3,102 | 316 damaged files |
+| | `rollbacks`; recoveries without a witness; both with migrations | 5 to 7 | 3,908, 1,911, 1,846 | 35 automatic rollbacks, 2,664 migrations |
+| | Tenants: `replay`; replica and host faults; drains and recoveries | 8 to 10 | 1,696, 1,523, 1,729 | 1,229 refusals for a quota, 4,496 of a revoked key |
+
+Seeds 1 to 4 ran before guests' responses had `Sandplane-Rollback-Count`, and failed only the rule that requires it. Seeds 1 to 3, 502 and 504 to 506 used builds of the features' branches.
+On an unfinished build every migration stalled, and their repetition kept an unused session `active` for 19 s, with an idle timeout of 5 s (seed 503).
+
+The cases, without the two of a starved cluster, ran once on 90c3368c. Of 555, one failed, because it expected the refusal of a template's rebuild.
+Five sweeps of 400 new `swarm` seeds had [one failure](bugs/swarm-seeds-after-the-archive.md#open).
+
+Not checked: Linux guests in a migration, a scrub after 6 hours, priority classes, the bound of `max_unsaved_age` during migrations, and separate machines.
