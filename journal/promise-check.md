@@ -318,6 +318,6 @@ Seeds 1 to 4 ran before guests' responses had `Sandplane-Rollback-Count`, and fa
 On an unfinished build every migration stalled, and their repetition kept an unused session `active` for 19 s, with an idle timeout of 5 s (seed 503).
 
 The cases, without the two of a starved cluster, ran once on 90c3368c. Of 555, one failed, because it expected the refusal of a template's rebuild.
-Five sweeps of 400 new `swarm` seeds had [one failure](bugs/swarm-seeds-after-the-archive.md#open).
+Six sweeps of 400 new `swarm` seeds had [one failure](bugs/swarm-seeds-after-the-archive.md#open).
 
 Not checked: Linux guests in a migration, a scrub after 6 hours, priority classes, the bound of `max_unsaved_age` during migrations, and separate machines.
