@@ -24,6 +24,8 @@ use crate::{Cluster, ClusterConfig};
 pub(super) const MAX_FINE_PAGE_BYTES: u64 = 128 << 10;
 /// Approximate length of a frame's header and checksum. zstd cannot shrink a scaled frame.
 const FRAME_OVERHEAD_BYTES: u32 = 25;
+/// Length of a page's hash in its pack's index. It is negligible only beside a real page.
+const PAGE_HASH_BYTES: u32 = 16;
 const PAGES_PER_FINE_FRAME: u32 = 4;
 /// The workload's bytes that one coarse pack stands for.
 const COARSE_PACK_BYTES: u32 = 1 << 30;
@@ -110,7 +112,7 @@ impl<'a> Scale<'a> {
             restore_mode: settings.restore_mode,
             migrates_vms: settings.migrate_on_drain,
             engine: self.create_engine_config(),
-            cache_bytes: self.to_stored_bytes(host.cache_size.0),
+            cache_bytes: self.to_cached_bytes(host.cache_size.0),
             page_bytes: self.data.page_bytes,
             vm_latencies: Latencies {
                 create: host.vm_create_time.0 / 2..=host.vm_create_time.0 * 3 / 2,
@@ -147,6 +149,17 @@ impl<'a> Scale<'a> {
         let plain_bytes = byte_count as f64 * Content::default().compression_ratio.get();
         let frame_count = plain_bytes / self.factor as f64 / f64::from(self.get_frame_bytes());
         (frame_count * f64::from(self.get_frame_bytes() + FRAME_OVERHEAD_BYTES)).round() as u64
+    }
+
+    /// Like [`Self::to_stored_bytes`] for whole packs, which have an index.
+    fn to_cached_bytes(self, byte_count: u64) -> u64 {
+        let stored_bytes = self.to_stored_bytes(byte_count);
+        if !self.is_scaled() {
+            return stored_bytes;
+        }
+        let frame_count = stored_bytes / u64::from(self.get_frame_bytes() + FRAME_OVERHEAD_BYTES);
+        let page_count = frame_count * u64::from(self.get_frame_bytes() / self.data.page_bytes);
+        stored_bytes + page_count * u64::from(PAGE_HASH_BYTES)
     }
 
     fn get_frame_bytes(self) -> u32 {
