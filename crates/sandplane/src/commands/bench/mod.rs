@@ -8,12 +8,15 @@ mod machine;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use sandplane_client::{ClientConfig, parse_base_url};
-use sandplane_local_cluster::{ClusterDescription, LocalCluster, read_text_file, read_token_file};
+use sandplane_local_cluster::{
+    ClusterDescription, HostLinks, LocalCluster, read_text_file, read_token_file,
+};
 use sandplane_local_store::AdminClient;
 use sandplane_runtime_tokio::create_runtime;
 use sandplane_workload::file::{MAX_FILE_BYTES, Time, Workload};
@@ -57,6 +60,10 @@ pub(crate) struct BenchArguments {
     /// whose profile the workload then replaces
     #[arg(long, value_name = "FILE", requires_all = ["coordinators", "s3_endpoint"])]
     store_admin_token_file: Option<PathBuf>,
+    /// Limit the connections to each host of the started cluster to the file's `host.network_bandwidth`
+    /// and `host.round_trip_time`
+    #[arg(long, conflicts_with_all = ["cluster", "coordinators"])]
+    limit_host_links: bool,
     /// Record every request and response for `sandplane check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -259,6 +266,13 @@ async fn start_cluster(
     options
         .host_settings
         .insert("cache_size".into(), format!("{}B", workload.host.cache_size.0).into());
+    if arguments.limit_host_links {
+        let bandwidth = workload.host.network_bandwidth.0.try_into();
+        options.proxy_factory = Some(Arc::new(HostLinks {
+            bandwidth: bandwidth.context("`host.network_bandwidth` must not be 0")?,
+            round_trip_time: workload.host.round_trip_time.0,
+        }));
+    }
     Ok(LocalCluster::start(&options).await?)
 }
 
