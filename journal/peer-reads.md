@@ -57,8 +57,37 @@ No link limited the peer, so loopback flatters it. A timeout ended the last four
 | 3 s | 449, 474, 535 | 281, 334, 439 | 14, 6, 5 | 250, 148, 120 |
 | 15 s | 425, 473, 508 | 282, 277, 397 | 8, 10, 0 | 236, 284, none |
 
-**Open:** the simulated hit rate is at most 29%, against 100% on processes, and I have not found why. Two guesses were wrong: that a bulk read's miss moved the working set to the store
-(it did, and the fix changed the p50 by about 10 ms), and that 3 s leave the previous host with an incomplete cache. Count the misses by cause next: a missing file, a hole or the hedge delay.
+The low hit rate there was the simulator's error. A pack's index has 16 bytes for each page, which is negligible beside a real page and as long as a simulated one, and `cache_size`
+was scaled without it. The caches were thus little more than half as large as stated. With 200 GB, 24 of 28 resumes came from the peer alone, and 3 of the others were each session's first, which no cache has.
+Two earlier guesses were wrong: that a bulk read's miss moved the working set to the store, and that 3 s leave the previous host with an incomplete cache.
 The simulator charges a peer's read to both hosts' links, but not to the peer's disk.
 
-Not tried: other hedge delays, a fault that reads only its frame, further peers, templates from peers, and any cache policy.
+### Tuning
+
+Simulated, `changing-peer.toml` with fine pages, seeds 0 and 1 of 28 resumes each. A return from the host's own cache takes 146 ms at the median in this model, nearly all of it installs at 700 MB/s and the guest's reads.
+
+| Change | Link | Resumes from the peer alone | Activation p50, ms | p50 of those resumes, ms |
+|---|---|---|---|---|
+| All urgent reads at once | 10 Gbit/s | 24, 22 | 63, 51 | 211, 159 |
+| 8 at a time | 10 Gbit/s | 23, 23 | 63, 51 | 216, 155 |
+| And 2 bulk reads instead of 4 | 10 Gbit/s | 25, 17 | 60, 50 | 214, 269 |
+| 8 at a time, and a fault reads only its frame | 10 Gbit/s | 25, 21 | 60, 51 | 177, 136 |
+| All at once | 2 Gbit/s | 0, 1 | 136, 157 | none, 186 |
+| 8 at a time | 2 Gbit/s | 9, 13 | 101, 98 | 282, 378 |
+| 4 at a time | 2 Gbit/s | 11, 13 | 85, 69 | 275, 212 |
+
+Reads that share a link end together, so on a slow one all exceeded the hedge delay, and the store's reads then competed for the same link. The limit is now 2 MiB, about five such reads,
+so that many short ones still overlap. A fault still reads around its page: a simulated frame is 512 KiB and a real one 64 KiB, so that row's gain says little about real faults.
+
+### Calibration
+
+The same file with a quarter of the resident and written sizes, one run of 30 resumes each. The **stand-in processes** ran with `--limit-host-links`, in a test build at a load average of 60 on 32 cores.
+
+| | From the peer alone | Their p50 / maximum, ms |
+|---|---|---|
+| Simulated | 27 | 177 / 267 |
+| Stand-in processes | 14 | 266 / 476 |
+
+The starved agents often missed the hedge delay, so this does not calibrate the model. It needs an idle machine.
+
+Not tried: other hedge delays, further peers, and templates from peers. [Cache retention](cache-retention.md) has the cache's policy.

@@ -16,11 +16,16 @@ use tokio::sync::Notify;
 use super::{RangeSource, ReadTarget};
 use crate::RestoreError;
 use crate::format::FormatError;
-use crate::io::{Reservation, Signal};
+use crate::io::{PrioritySemaphore, Reservation, Signal};
 use crate::store::requests::Operation;
 
 /// The hedge delay of a read for which no VM waits. It queues behind urgent reads on both hosts.
 const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A restore has urgent reads of this many times `range_bytes` in transit. More would share the link and end
+/// together, so that none could be installed meanwhile, and all would exceed the hedge delay.
+const MAX_URGENT_RANGES: u64 = 2;
+/// A shorter read counts as `range_bytes` divided by this.
+const SLOTS_PER_RANGE: u64 = 16;
 /// Ends a request while the store does not answer either.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -38,6 +43,7 @@ pub struct Peer {
     /// Whether the latest read failed or exceeded its hedge delay. The store is then read at once.
     is_late: AtomicBool,
     late_signal: Notify,
+    urgent_slots: PrioritySemaphore,
     /// Held by the one request that a late peer gets at a time.
     probe_lock: tokio::sync::Mutex<()>,
     has_served: AtomicBool,
@@ -53,6 +59,7 @@ impl Peer {
             client: Box::new(client),
             is_late: false.into(),
             late_signal: Notify::new(),
+            urgent_slots: PrioritySemaphore::new(MAX_URGENT_RANGES * SLOTS_PER_RANGE),
             probe_lock: tokio::sync::Mutex::default(),
             has_served: false.into(),
             has_missed_urgent_read: false.into(),
@@ -75,8 +82,14 @@ impl Peer {
 
     /// Completes once [`Self::is_expected_to_serve`] is false for `writer`.
     pub(crate) async fn wait_until_unexpected(&self, writer: &SnapshotOrigin) {
-        let change = self.late_signal.notified();
         if self.is_expected_to_serve(writer) {
+            self.wait_until_late().await;
+        }
+    }
+
+    async fn wait_until_late(&self) {
+        let change = self.late_signal.notified();
+        if !self.is_late.load(Ordering::SeqCst) {
             change.await;
         }
     }
@@ -137,6 +150,18 @@ impl RangeSource for PeerSource<'_> {
             self.operation.wait_for_disk().await;
             bulk_reservation = Some(reserve_buffer().await);
         }
+        let slot = match class.is_urgent() {
+            true => {
+                let range_bytes = engine.config.range_bytes.max(1).into();
+                let slot_count = (length * SLOTS_PER_RANGE).div_ceil(range_bytes);
+                let slot = pin!(peer.urgent_slots.acquire(*class, slot_count));
+                match select(pin!(peer.wait_until_late()), slot).await {
+                    Either::Left(_) => None,
+                    Either::Right((slot, _)) => Some(slot),
+                }
+            }
+            false => None,
+        };
         let mut _probe_guard = None;
         if peer.is_late.load(Ordering::Relaxed) {
             _probe_guard = Some(peer.probe_lock.try_lock().ok()?);
@@ -153,6 +178,7 @@ impl RangeSource for PeerSource<'_> {
         let delay = if class.is_urgent() { urgent_delay } else { BULK_HEDGE_DELAY };
         let (reply, is_prompt) = self.hedge_step(delay, request).await;
         peer.set_late(!is_prompt || reply.is_none());
+        drop(slot);
         let (data, transfer_reservation) = reply?;
         if data.len() as u64 != length {
             record_coverage("peer_read_missed");

@@ -67,7 +67,8 @@ impl PageLoader {
             return Ok(ServedFault::Cache);
         }
         let expects_peer = operation.expects_peer_read(&pack.writer);
-        if !expects_peer
+        let uses_store = !self.peer.as_ref().is_some_and(|peer| peer.has_served_all_urgent_reads());
+        if (uses_store || !expects_peer)
             && self.store_fault_count.fetch_add(1, Ordering::Relaxed) >= PROMOTION_FAULT_COUNT - 1
         {
             self.promote();
