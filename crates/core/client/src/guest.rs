@@ -11,9 +11,10 @@ use sandplane_protocol::guest::{
     BackgroundWrites, Device, Digest, DigestRequest, GuestStatus, WRITE_SEQUENCE_HEADER,
 };
 use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER, STORE_SOURCE};
+use sandplane_runtime::Instant;
 
 use crate::exchange::{Request, decode_json, require_success};
-use crate::guest_route::{Route, SessionRoute};
+use crate::guest_route::{MAX_BINDING_IDLE_TIME, Route, SessionRoute};
 use crate::{Cause, Client, ClientError};
 
 /// The result of [`Guest::read`].
@@ -35,6 +36,8 @@ pub struct Guest {
     route: Arc<Route>,
     /// The [`RESTORE_SOURCE_HEADER`] of the latest response.
     restore_source: Arc<Mutex<Option<HeaderValue>>>,
+    /// When the handle was opened, or last got a response.
+    last_use: Arc<Mutex<Instant>>,
 }
 
 impl Client {
@@ -62,7 +65,12 @@ impl Client {
     }
 
     fn create_guest(&self, route: Route) -> Guest {
-        Guest { client: self.clone(), route: Arc::new(route), restore_source: Arc::default() }
+        Guest {
+            client: self.clone(),
+            route: Arc::new(route),
+            restore_source: Arc::default(),
+            last_use: Arc::new(Mutex::new(self.runtime.now())),
+        }
     }
 }
 
@@ -154,7 +162,12 @@ impl Guest {
     }
 
     async fn send(&self, request: &Request) -> Result<http::Response<Bytes>, ClientError> {
+        let runtime = &self.client.runtime;
+        if runtime.now() > *self.last_use.lock() + MAX_BINDING_IDLE_TIME {
+            Box::pin(self.route.check_idle_binding(&self.client)).await?;
+        }
         let response = self.route.send(&self.client, request).await?;
+        *self.last_use.lock() = runtime.now();
         *self.restore_source.lock() = response.headers().get(RESTORE_SOURCE_HEADER).cloned();
         Ok(response)
     }

@@ -24,6 +24,11 @@ const SILENT_HOST_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A handle first reads the session after its resume has taken `attempt_timeout` divided by this.
 const FIRST_READ_DIVISOR: u32 = 4;
 
+/// A binding that no request has used for this long is checked before the next one.
+pub(crate) const MAX_BINDING_IDLE_TIME: Duration = Duration::from_secs(15);
+/// That check also reads the session if the host has not answered in this time.
+const BINDING_PROBE_DELAY: Duration = Duration::from_millis(25);
+
 pub(crate) enum Route {
     /// With the id of its session, if that is known.
     Binding(Binding, Option<SessionId>),
@@ -32,6 +37,23 @@ pub(crate) enum Route {
 }
 
 impl Route {
+    /// Checks a binding that has been idle. Fails if it is outdated, and the route cannot replace it.
+    pub(crate) async fn check_idle_binding(&self, client: &Client) -> Result<(), ClientError> {
+        match self {
+            Self::Binding(binding, Some(id)) => check_binding(client, binding, id).await,
+            Self::Session(route) => {
+                let cached = route.cache.lock().clone();
+                if let Some(CachedBinding { target, status: BindingStatus::Working }) = cached
+                    && check_binding(client, &target.binding, &route.id).await.is_err()
+                {
+                    route.set_status(&target.binding, BindingStatus::Rejected);
+                }
+                Ok(())
+            }
+            Self::Binding(_, None) | Self::Coordinator(_) => Ok(()),
+        }
+    }
+
     pub(crate) async fn send(
         &self,
         client: &Client,
@@ -145,10 +167,43 @@ async fn wait_for_silent_host(client: &Client, target: &Target) -> bool {
     matches!(future::select(Box::pin(probe), Box::pin(poll)).await, future::Either::Left(_))
 }
 
-/// Returns whether a request without effects reaches the guest. A guest need not know its path.
-async fn is_binding_served(client: &Client, binding: &Binding) -> bool {
+/// Fails if the host refuses `binding`, or is silent and no longer has the session. A request that was sent
+/// to a host that is off would wait for a timeout, and could not always be repeated.
+async fn check_binding(
+    client: &Client,
+    binding: &Binding,
+    id: &SessionId,
+) -> Result<(), ClientError> {
+    let read_session = async {
+        client.runtime.sleep(BINDING_PROBE_DELAY).await;
+        match Box::pin(client.get_session(id)).await {
+            Ok(session) if session.host.as_ref() != Some(&binding.host) => {
+                record_coverage("client_left_silent_host");
+                let message = format!("session {id} has left host {}", binding.host);
+                Err(Cause::Api(ErrorCode::NotServing.with_message(message)).into())
+            }
+            Ok(_) => Ok(()),
+            Err(_) => future::pending().await,
+        }
+    };
+    select_biased! {
+        result = Box::pin(probe_binding(client, binding)).fuse() => match result {
+            Err(AttemptError { error, .. }) if is_binding_rejected(&error) => Err(error),
+            _ => Ok(()),
+        },
+        result = read_session.fuse() => result,
+    }
+}
+
+/// Sends a request without effects. A guest need not know its path.
+async fn probe_binding(client: &Client, binding: &Binding) -> Result<Response, AttemptError> {
     let (Client { runtime, config, .. }, probe) = (client, Request::new(Method::GET, "/status"));
-    match probe.send(runtime, &binding.url, &binding.token, config.attempt_timeout).await {
+    probe.send(runtime, &binding.url, &binding.token, config.attempt_timeout).await
+}
+
+/// Returns whether a request without effects reaches the guest.
+async fn is_binding_served(client: &Client, binding: &Binding) -> bool {
+    match probe_binding(client, binding).await {
         Ok(response) => !response.status().is_server_error(),
         Err(failure) => failure.error.code() == Some(ErrorCode::NotFound),
     }

@@ -62,3 +62,24 @@ fn a_resume_returns_a_served_binding_whose_acknowledgement_is_lost() {
         script.clear_filter();
     });
 }
+
+#[test]
+fn an_idle_handle_does_not_wait_for_a_silent_host_that_its_session_has_left() {
+    run_script(&create_config(), &[], async |script| {
+        let guest = script.client.open_guest(&script.id);
+        guest.get_status().await.unwrap();
+        let watched_guest = script.client.open_watched_guest(&script.get_session().await).unwrap();
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.wait_until("the destruction of the VM", || script.count_vms() == 0).await;
+        script.cluster.set_paused(FIRST_HOST, true, false);
+        script.sleep(Duration::from_secs(20)).await;
+        let (runtime, timeout) = (script.cluster.client_runtime(), Duration::from_millis(500));
+        let error =
+            runtime.timeout(timeout, watched_guest.get_status()).await.unwrap().unwrap_err();
+        assert_eq!(error.outcome, sandplane_client::Outcome::NotApplied);
+        let status = runtime.timeout(timeout, guest.get_status()).await.unwrap();
+        assert_eq!(status.unwrap().write_sequence, 1);
+        script.cluster.set_paused(FIRST_HOST, false, false);
+    });
+}
