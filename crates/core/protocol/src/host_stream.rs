@@ -188,6 +188,9 @@ pub struct DeletedSessions {
     /// Forks or named snapshots need those of their objects that the store still has.
     #[tag(2)]
     pub lenders: Vec<SessionId>,
+    /// They are not deleted, but idle after a run on another host, whose cache their next restore reads.
+    #[tag(3)]
+    pub superseded: Vec<SessionId>,
 }
 
 /// The leader's decision on a heartbeat.

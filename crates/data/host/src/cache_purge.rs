@@ -1,4 +1,4 @@
-//! Removing deleted sessions from the cache.
+//! Removing deleted sessions from the cache, and finding those that have moved to another host.
 //!
 //! The host asks about what it has cached, so no coordinator tracks caches, and a host that missed
 //! a delete needs no other recovery. Of a deleted session whose packs forks still use, the cache keeps
@@ -84,6 +84,7 @@ async fn purge_sessions(
         let deleted_sessions =
             host.link.find_deleted_sessions(replica_index, batch.to_vec(), CALL_TIMEOUT).await?;
         lenders.extend(deleted_sessions.lenders);
+        cache.mark_superseded(&deleted_sessions.superseded);
         if !deleted_sessions.unneeded.is_empty() {
             record_coverage("deleted_session_purged");
             cache.remove_sessions(&deleted_sessions.unneeded).await;

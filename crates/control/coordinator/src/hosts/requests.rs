@@ -7,7 +7,8 @@ use axum::extract::State;
 use futures::future::join_all;
 use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, HostCommand, LogIndex, Refusal, SessionId, VmReport,
+    ClusterState, Command, DeadReason, HostCommand, HostId, LogIndex, Refusal, SessionId,
+    SessionState, VmReport,
 };
 use sandplane_protocol::host_stream::{
     DeletedSessions, HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
@@ -77,9 +78,9 @@ pub(super) async fn answer_request(
         HostRequest::FindRoots(writer) => {
             HostReply::Roots(super::roots::find_roots(node, &writer).await?)
         }
-        HostRequest::FindDeletedSessions(sessions) => {
-            HostReply::DeletedSessions(find_deleted_sessions(node, sessions)?)
-        }
+        HostRequest::FindDeletedSessions(sessions) => HostReply::DeletedSessions(
+            find_deleted_sessions(node, &stream.identity.host, sessions)?,
+        ),
     })
 }
 
@@ -159,7 +160,8 @@ async fn commit_for_host(
 
 fn find_deleted_sessions(
     node: &Node,
-    mut sessions: Vec<SessionId>,
+    host: &HostId,
+    sessions: Vec<SessionId>,
 ) -> Result<DeletedSessions, ApiError> {
     if sessions.len() > MAX_QUERIED_SESSIONS {
         return Err(ErrorCode::TooLarge.with_message(format_args!(
@@ -172,9 +174,21 @@ fn find_deleted_sessions(
         return Err(ErrorCode::Unavailable.with_message("the replica is not ready"));
     }
     let state = node.read(Clone::clone);
-    sessions.retain(|id| {
-        state.get_session(id).is_none_or(|it| it.dead_reason() == Some(DeadReason::Deleted))
-    });
-    let (lenders, unneeded) = sessions.into_iter().partition(|id| state.is_lender(id));
-    Ok(DeletedSessions { unneeded, lenders })
+    let (mut unneeded, mut lenders, mut superseded) = (Vec::new(), Vec::new(), Vec::new());
+    for id in sessions {
+        match state.get_session(&id).filter(|it| it.dead_reason() != Some(DeadReason::Deleted)) {
+            None if state.is_lender(&id) => lenders.push(id),
+            None => unneeded.push(id),
+            // A running VM may still read from this host, and a fork may run here.
+            Some(session)
+                if session.state() == SessionState::Idle
+                    && session.get_last_host().is_some_and(|last_host| last_host != host)
+                    && !state.is_lender(&id) =>
+            {
+                superseded.push(id);
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(DeletedSessions { unneeded, lenders, superseded })
 }

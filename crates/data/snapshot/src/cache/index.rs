@@ -15,11 +15,26 @@ use super::names::{format_session_prefix, parse_file_owner};
 /// Completes when a file leaves the index.
 pub(crate) type EvictionSignal = Shared<oneshot::Receiver<()>>;
 
+/// A [`Retention::Predicted`] file is evicted at this many times the age of an ordinary one.
+const PREDICTED_AGE_FACTOR: u64 = 8;
+
+/// How long a file stays in a full cache. It is a hint, and a restart resets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Retention {
+    /// Its session has since run on another host, so no restore will look for it here.
+    Superseded,
+    #[default]
+    Ordinary,
+    /// The session's next first answer will probably read it.
+    Predicted,
+}
+
 #[derive(Default)]
 struct Entry {
     /// The file's length, which is at least the disk space that it occupies.
     length: u64,
     use_number: u64,
+    retention: Retention,
     /// Differs after each write, and in each new entry of the same name.
     change_number: u64,
     /// Created on demand. Dropping the sender completes the signal.
@@ -29,6 +44,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn get_use_key(&self) -> (Retention, u64) {
+        (self.retention, self.use_number)
+    }
+
     fn is_pinned(&self) -> bool {
         self.pins.iter().any(|pin| pin.strong_count() > 0)
     }
@@ -43,7 +62,7 @@ impl Entry {
 pub(super) struct Index {
     entries: BTreeMap<String, Entry>,
     /// Omits the entries with a durable pin, which eviction would have to skip.
-    names_by_use: BTreeMap<u64, String>,
+    names_by_use: BTreeMap<(Retention, u64), String>,
     durable_pins: BTreeMap<String, DurablePin>,
     pinned_bytes: u64,
     /// The number of writes in progress to each file that has any.
@@ -76,13 +95,30 @@ impl Index {
         self.use_count += 1;
         let create_entry = || Entry { change_number: self.use_count, ..Entry::default() };
         let entry = self.entries.entry(name.to_owned()).or_insert_with(create_entry);
-        self.names_by_use.remove(&entry.use_number);
+        self.names_by_use.remove(&entry.get_use_key());
+        entry.retention = entry.retention.max(Retention::Ordinary);
         self.total_bytes += min_length.saturating_sub(entry.length);
         entry.length = entry.length.max(min_length);
         entry.use_number = self.use_count;
         if !self.durable_pins.contains_key(name) {
-            self.names_by_use.insert(self.use_count, name.to_owned());
+            self.names_by_use.insert(entry.get_use_key(), name.to_owned());
         }
+    }
+
+    /// Changes the retention of the entry `name`, if it exists.
+    pub(super) fn set_retention(&mut self, name: &str, retention: Retention) {
+        let Some(entry) = self.entries.get_mut(name).filter(|it| it.retention != retention) else {
+            return;
+        };
+        let listed_name = self.names_by_use.remove(&entry.get_use_key());
+        entry.retention = retention;
+        self.names_by_use.extend(listed_name.map(|name| (entry.get_use_key(), name)));
+    }
+
+    /// Returns the names that start with `prefix`.
+    pub(super) fn list_names(&self, prefix: &str) -> Vec<String> {
+        let names = self.entries.range(prefix.to_owned()..).map(|(name, _)| name);
+        names.take_while(|name| name.starts_with(prefix)).cloned().collect()
     }
 
     pub(super) fn get_version(&self, name: &str) -> Option<FileVersion> {
@@ -137,7 +173,7 @@ impl Index {
     pub(super) fn remove_durable_pin(&mut self, name: &str) {
         if let Some((pin, entry)) = self.durable_pins.remove(name).zip(self.entries.get(name)) {
             self.pinned_bytes -= pin.length;
-            self.names_by_use.insert(entry.use_number, name.to_owned());
+            self.names_by_use.insert(entry.get_use_key(), name.to_owned());
         }
     }
 
@@ -165,7 +201,7 @@ impl Index {
     pub(super) fn remove_entry(&mut self, name: &str) {
         self.remove_durable_pin(name);
         let Some(entry) = self.entries.remove(name) else { return };
-        self.names_by_use.remove(&entry.use_number);
+        self.names_by_use.remove(&entry.get_use_key());
         self.total_bytes -= entry.length;
     }
 
@@ -176,18 +212,31 @@ impl Index {
         prefix: &str,
         is_removed: impl Fn(&str, bool) -> bool,
     ) -> Vec<String> {
-        let names = self.entries.range(prefix.to_owned()..).map(|(name, _)| name);
-        let names = names.take_while(|name| name.starts_with(prefix));
-        let names: Vec<_> =
-            names.filter(|name| is_removed(name, self.is_pinned(name))).cloned().collect();
+        let mut names = self.list_names(prefix);
+        names.retain(|name| is_removed(name, self.is_pinned(name)));
         names.iter().for_each(|name| self.remove_entry(name));
         names
     }
 
-    /// Removes the least recently used entries until `capacity_bytes` is met, watched ones last,
-    /// and returns their names. Pinned entries stay.
+    /// Returns the superseded entries, and then the others from the oldest to the newest.
+    fn list_eviction_order(&self) -> impl Iterator<Item = &String> + Clone {
+        let list_queue = |retention| {
+            let queue = self.names_by_use.range((retention, 0)..=(retention, u64::MAX));
+            queue.map(|((_, use_number), name)| (self.use_count - use_number, name)).peekable()
+        };
+        let [superseded, mut ordinary, mut predicted] =
+            [Retention::Superseded, Retention::Ordinary, Retention::Predicted].map(list_queue);
+        let take_oldest = move || {
+            let predicted_age = predicted.peek().map(|(age, _)| age / PREDICTED_AGE_FACTOR);
+            ordinary.next_if(|(age, _)| Some(*age) >= predicted_age).or_else(|| predicted.next())
+        };
+        superseded.chain(std::iter::from_fn(take_oldest)).map(|(_, name)| name)
+    }
+
+    /// Removes entries in [their order](Self::list_eviction_order) until `capacity_bytes` is met, watched
+    /// ones last, and returns their names. Pinned entries stay.
     pub(super) fn evict_entries(&mut self, capacity_bytes: u64) -> Vec<String> {
-        let entries = self.names_by_use.values().map(|name| (name, &self.entries[name]));
+        let entries = self.list_eviction_order().map(|name| (name, &self.entries[name]));
         let entries = entries.filter(|(_, entry)| !entry.is_pinned());
         let unwatched_entries = entries.clone().filter(|(_, entry)| !entry.is_watched());
         let mut candidates =
@@ -200,6 +249,7 @@ impl Index {
             remaining_bytes -= entry.length;
             names.push(name.clone());
         }
+        drop(candidates);
         names.iter().for_each(|name| self.remove_entry(name));
         names
     }

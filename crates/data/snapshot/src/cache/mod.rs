@@ -10,6 +10,7 @@ mod index;
 mod names;
 mod pins;
 mod removal;
+mod retention;
 mod space;
 mod writes;
 
@@ -40,7 +41,7 @@ const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
 const MAX_BULK_DISK_OPERATIONS: u64 = 4;
 const SCAN_CONCURRENCY: usize = 16;
 
-/// Keeps recently used packs and manifests in one directory. Evicts the least recently used when it
+/// Keeps recently used packs and manifests in one directory. Evicts the least useful when it
 /// exceeds its capacity or the disk has little free space.
 pub struct ObjectCache {
     runtime: Runtime,

@@ -7,6 +7,7 @@ use sandplane_vm::Device;
 
 use super::source::PageSource;
 use crate::format::address::get_address;
+use crate::format::history::AccessHistory;
 use crate::io::IoClass;
 use crate::store::reader::PackPages;
 
@@ -33,6 +34,19 @@ fn measure_density(pack: &PackPages, pages: &RoaringBitmap) -> u64 {
 
 fn is_dense(pack: &PackPages, pages: &RoaringBitmap, divisor: u64) -> bool {
     measure_density(pack, pages) * divisor >= 1 << 32
+}
+
+/// Returns those of a snapshot's `packs` that hold its working set, or that its last period has used densely.
+pub(crate) fn select_predicted_packs<'a>(
+    packs: &'a [PackPages],
+    history: &AccessHistory,
+) -> Vec<&'a PackPages> {
+    let is_predicted = |pack: &&PackPages| {
+        let is_touched = |pages| is_dense(pack, pages, DENSE_PACK_DIVISOR);
+        pack.is_working_set
+            || history.periods.first().is_some_and(|it| is_touched(&it.touched_pages))
+    };
+    packs.iter().filter(is_predicted).collect()
 }
 
 impl PageSource {

@@ -37,6 +37,7 @@ use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::manifest::Manifest;
 use crate::marker::MISSING_MARKER;
+use crate::restore::select_predicted_packs;
 use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
@@ -259,6 +260,7 @@ impl Upload<'_> {
         // The order of completion must not change the manifest.
         packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
 
+        let predicted_packs = select_predicted_packs(&packs, &prediction.history);
         let manifest = Manifest {
             geometry: self.geometry,
             template,
@@ -278,7 +280,11 @@ impl Upload<'_> {
         let engine = self.operation.engine;
         if let Some(cache) = &engine.cache {
             let pack_keys = packs.iter().map(|pack| self.operation.format_pack_key(pack));
-            cache.retain_packs(&engine.keys.format_manifest_key(&snapshot), pack_keys);
+            let manifest_key = engine.keys.format_manifest_key(&snapshot);
+            cache.retain_packs(&manifest_key, pack_keys);
+            let predicted_keys =
+                predicted_packs.iter().map(|it| self.operation.format_pack_key(it));
+            cache.record_snapshot(&manifest_key, predicted_keys);
         }
         Ok(snapshot)
     }

@@ -352,3 +352,32 @@ fn upload_removes_the_packs_that_it_replaces() {
         assert_eq!(host.disk.count_files(&other_session), 5);
     });
 }
+
+#[test]
+fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
+    run_cache_test(async |host| {
+        let mut sessions = Vec::new();
+        for name in ["old", "new", "moved"] {
+            let session = host.save_session(name).await;
+            let keys = host.fixture.engine.read_references(session.saved.as_ref().unwrap()).await;
+            let (packs, manifests): (Vec<_>, Vec<_>) =
+                keys.unwrap().into_iter().partition(|key| key.ends_with(".pack"));
+            host.cache.record_snapshot(&manifests[0], packs.into_iter().take(1));
+            sessions.push(session);
+        }
+        host.cache.mark_superseded(&[sessions[2].name.clone()]);
+        let count_files = || Vec::from_iter(sessions.iter().map(|it| host.disk.count_files(it)));
+        let evict_bytes = async |byte_count: u64| {
+            let kept_bytes = host.disk.get_used_bytes() - byte_count;
+            host.disk.state.lock().external_bytes = DISK_BYTES - RESERVE_BYTES - kept_bytes;
+            let watch = host.cache.clone().watch_free_space();
+            host.fixture.runtime.timeout(SECOND, watch).await.unwrap_err();
+        };
+        // A session has a manifest and four packs, one of which is predicted.
+        let session_bytes = host.disk.get_used_bytes() / 3;
+        evict_bytes(session_bytes - 64).await;
+        assert_eq!(count_files(), [5, 5, 0]);
+        evict_bytes(session_bytes * 7 / 8).await;
+        assert_eq!(count_files(), [2, 4, 0]);
+    });
+}
