@@ -1,5 +1,7 @@
 //! Resumes that read from the cache of the session's previous host.
 
+use std::fs;
+
 use sandplane_protocol::api::ResumeSession;
 
 use crate::support::{Sandbox, TestCluster};
@@ -29,4 +31,45 @@ async fn resume_on_another_host_reads_from_the_previous_one_unless_it_skips_peer
         }
     }
     panic!("none of {MAX_MOVE_COUNT} resumes was served by a peer");
+}
+
+#[derive(Clone, Copy, Debug)]
+enum PeerFault {
+    WrongBytes,
+    Pause,
+    Kill,
+}
+
+#[tokio::test]
+async fn faulty_peer_changes_no_answer_and_is_no_evidence_of_damage() {
+    let cluster = TestCluster::start().await;
+    let mut sandbox = Sandbox::create(&cluster.client, "s").await;
+    for fault in [PeerFault::WrongBytes, PeerFault::Pause, PeerFault::Kill] {
+        let peer = sandbox.get_host();
+        let host = cluster.get_other_host(&peer);
+        sandbox.evict().await;
+        match fault {
+            PeerFault::WrongBytes => {
+                let directory = cluster.get_node(peer.as_str()).unwrap().data_dir.join("cache");
+                let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+                // The peer serves no pack without its intact manifest.
+                for path in paths.filter(|path| path.to_string_lossy().ends_with(".pack.cached")) {
+                    // The agent may have removed a replaced pack meanwhile.
+                    let Ok(data) = fs::read(&path) else { continue };
+                    fs::write(path, Vec::from_iter(data.iter().map(|byte| !byte))).unwrap();
+                }
+            }
+            PeerFault::Pause => cluster.pause_node(peer.as_str()).unwrap(),
+            PeerFault::Kill => drop(cluster.kill_node(peer.as_str()).await.unwrap()),
+        }
+        sandbox.resume(Some(&host)).await;
+        sandbox.verify().await;
+        let invalid_count = cluster.read_metric(host.as_str(), "host_invalid_reads_total");
+        assert_eq!(invalid_count.await, 0, "{fault:?}");
+        match fault {
+            PeerFault::WrongBytes => {}
+            PeerFault::Pause => cluster.continue_node(peer.as_str()).unwrap(),
+            PeerFault::Kill => cluster.restart_and_wait(peer.as_str()).await,
+        }
+    }
 }
