@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use sandplane_local_cluster::read_secret_file;
 use sandplane_protocol::api::ResumeSession;
 
-use crate::support::{Sandbox, TestCluster};
+use crate::support::{Sandbox, TestCluster, send_request};
 
 /// On a loaded machine a peer can miss the hedge delay, and the store then answers.
 const MAX_MOVE_COUNT: usize = 30;
@@ -44,6 +45,7 @@ enum PeerFault {
 async fn faulty_peer_changes_no_answer_and_is_no_evidence_of_damage() {
     let cluster = TestCluster::start().await;
     let mut sandbox = Sandbox::create(&cluster.client, "s").await;
+    let token = read_secret_file(&cluster.get_directory().join("secrets/metrics-token")).unwrap();
     for fault in [PeerFault::WrongBytes, PeerFault::Pause, PeerFault::Kill] {
         let peer = sandbox.get_host();
         let host = cluster.get_other_host(&peer);
@@ -64,8 +66,10 @@ async fn faulty_peer_changes_no_answer_and_is_no_evidence_of_damage() {
         }
         sandbox.resume(Some(&host)).await;
         sandbox.verify().await;
-        let invalid_count = cluster.read_metric(host.as_str(), "host_invalid_reads_total");
-        assert_eq!(invalid_count.await, 0, "{fault:?}");
+        let url = cluster.get_node(host.as_str()).unwrap().url;
+        let response = send_request(&url, "GET /metrics", Some(&token), "").await;
+        let metrics = String::from_utf8_lossy(response.body());
+        assert!(metrics.contains("host_invalid_reads_total 0\n"), "{fault:?}: {metrics}");
         match fault {
             PeerFault::WrongBytes => {}
             PeerFault::Pause => cluster.continue_node(peer.as_str()).unwrap(),
