@@ -65,6 +65,8 @@ async fn faulty_peer_changes_no_answer_and_is_no_evidence_of_damage() {
             PeerFault::Kill => drop(cluster.kill_node(peer.as_str()).await.unwrap()),
         }
         sandbox.resume(Some(&host)).await;
+        // The former handle has a binding on the faulty peer.
+        sandbox.set_client(&cluster.client);
         sandbox.verify().await;
         let url = cluster.get_node(host.as_str()).unwrap().url;
         let response = send_request(&url, "GET /metrics", Some(&token), "").await;
