@@ -14,25 +14,73 @@ use sandplane_sim::{Detection, Invariant, PLANTED_BUGS, PlantedBug, RunOptions};
 /// The seed bound of the bugs that only the ignored test searches.
 const RARE_SEED_BOUND: u64 = 5000;
 
-/// Returns a seed below the bound that passes, and in which `swarm` catches `bug`.
-fn find_catching_seed(bug: &PlantedBug) -> Result<u64, String> {
-    let PlantedBug { name, detection: Detection::Swarm { invariant, check, seed_bound } } = *bug
-    else {
-        return Err(format!("a scripted test catches {}", bug.name));
+/// The search for the first seed in which `swarm` catches one bug.
+struct Search {
+    name: &'static str,
+    expected: (Invariant, &'static str),
+    seed_bound: u64,
+    next_seed: u64,
+    catching_seed: Option<u64>,
+}
+
+impl Search {
+    fn new(bug: &PlantedBug) -> Self {
+        let Detection::Swarm { invariant, check, seed_bound } = bug.detection else {
+            panic!("a scripted test catches {}", bug.name);
+        };
+        let expected = (invariant, check);
+        Self { name: bug.name, expected, seed_bound, next_seed: 0, catching_seed: None }
+    }
+
+    /// Checks that a seed has caught the bug, and that it passes without the bug.
+    fn check_result(&self) -> Result<(), String> {
+        let Self { name, expected, seed_bound, .. } = self;
+        let seed = self.catching_seed.ok_or_else(|| {
+            format!("{name} does not cause {expected:?} in seeds 0..{seed_bound}")
+        })?;
+        match Plan::generate(seed).run(&RunOptions::default()).violations.first() {
+            Some(violation) => Err(format!("seed {seed} fails without {name}: {violation}")),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Runs one seed of the unfinished search that has run the fewest. Returns `None` if there is none.
+fn run_next_seed(searches: &Mutex<Vec<Search>>) -> Option<()> {
+    let (index, seed, name, expected) = {
+        let mut searches = searches.lock().unwrap();
+        let (index, search) = (searches.iter_mut().enumerate())
+            .filter(|(_, it)| it.catching_seed.is_none() && it.next_seed < it.seed_bound)
+            .min_by_key(|(_, it)| it.next_seed)?;
+        search.next_seed += 1;
+        (index, search.next_seed - 1, search.name, search.expected)
     };
     let options = RunOptions { planted_bug: Some(name.to_owned()), ..RunOptions::default() };
-    let catches_bug = |&seed: &u64| {
-        let violations = Plan::generate(seed).run(&options).violations;
-        violations.first().is_some_and(|first| (first.invariant, first.rule) == (invariant, check))
-    };
-    let seed = (0..seed_bound).find(catches_bug).ok_or_else(|| {
-        format!("{name} does not cause {invariant:?} {check} in seeds 0..{seed_bound}")
-    })?;
-    println!("{name}: seed {seed} of {seed_bound}");
-    match Plan::generate(seed).run(&RunOptions::default()).violations.first() {
-        Some(violation) => Err(format!("seed {seed} fails without {name}: {violation}")),
-        None => Ok(seed),
+    let violations = Plan::generate(seed).run(&options).violations;
+    if violations.first().is_some_and(|first| (first.invariant, first.rule) == expected) {
+        let search = &mut searches.lock().unwrap()[index];
+        // The lowest seed is kept, so that the result does not depend on the threads' timing.
+        search.catching_seed = Some(search.catching_seed.map_or(seed, |other| other.min(seed)));
+        println!("{name}: seed {seed} of {}", search.seed_bound);
     }
+    Some(())
+}
+
+/// Returns the first catching seed of each bug, and fails if one has none.
+fn find_catching_seeds<'a>(bugs: impl IntoIterator<Item = &'a PlantedBug>) -> Vec<u64> {
+    let searches = Mutex::new(bugs.into_iter().map(Search::new).collect::<Vec<_>>());
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| while run_next_seed(&searches).is_some() {});
+        }
+    });
+    let searches = searches.into_inner().unwrap();
+    let misses: Vec<_> = thread::scope(|scope| {
+        let checks: Vec<_> = searches.iter().map(|it| scope.spawn(|| it.check_result())).collect();
+        checks.into_iter().filter_map(|check| check.join().unwrap().err()).collect()
+    });
+    assert_eq!(misses, [""; 0]);
+    searches.iter().filter_map(|search| search.catching_seed).collect()
 }
 
 fn list_swarm_bugs(is_rare: bool) -> impl Iterator<Item = (&'static PlantedBug, Invariant)> {
@@ -44,40 +92,22 @@ fn list_swarm_bugs(is_rare: bool) -> impl Iterator<Item = (&'static PlantedBug, 
     })
 }
 
-/// Each bug has one thread, because a parallel search wastes one seed for each core.
-fn assert_swarm_catches_bugs(is_rare: bool) {
-    let (bugs, misses) = (Mutex::new(list_swarm_bugs(is_rare)), Mutex::new(Vec::new()));
-    let take_bug = || bugs.lock().unwrap().next();
-    let search_bugs = || {
-        while let Some((bug, _)) = take_bug() {
-            let miss = find_catching_seed(bug).err();
-            misses.lock().unwrap().extend(miss);
-        }
-    };
-    thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().unwrap().get() {
-            scope.spawn(search_bugs);
-        }
-    });
-    assert_eq!(misses.into_inner().unwrap(), [""; 0]);
-}
-
 #[test]
 fn swarm_catches_each_frequent_bug_in_a_seed_that_passes_without_it() {
-    assert_swarm_catches_bugs(false);
+    find_catching_seeds(list_swarm_bugs(false).map(|(bug, _)| bug));
 }
 
 #[test]
 #[ignore = "runs thousands of seeds"]
 fn swarm_catches_each_rare_bug_in_a_seed_that_passes_without_it() {
-    assert_swarm_catches_bugs(true);
+    find_catching_seeds(list_swarm_bugs(true).map(|(bug, _)| bug));
 }
 
 #[test]
 fn writes_that_a_host_does_not_measure_also_miss_their_checkpoint() {
     let bug = PLANTED_BUGS.iter().find(|bug| bug.name == "r23_only_requests_are_unsaved").unwrap();
     let options = RunOptions { planted_bug: Some(bug.name.to_owned()), ..RunOptions::default() };
-    let report = Plan::generate(find_catching_seed(bug).unwrap()).run(&options);
+    let report = Plan::generate(find_catching_seeds([bug])[0]).run(&options);
     let rules: Vec<_> = report.violations.iter().map(|violation| violation.rule).collect();
     assert_eq!(rules, ["unsaved_age_too_low", "writes_not_checkpointed"]);
 }
