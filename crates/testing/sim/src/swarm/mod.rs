@@ -189,7 +189,7 @@ impl Plan {
 
     async fn prepare_cluster(&self, cluster: &Cluster) {
         cluster.wait_until_ready(STARTUP_TIMEOUT).await;
-        self.create_tenants(cluster).await;
+        self.create_missing_tenants(cluster).await.expect("no fault is active");
         if let Some((name, extents)) = &self.load.template {
             cluster.add_template(name, self.load.size, extents).await.expect("no fault is active");
         }

@@ -97,6 +97,11 @@ impl Plan {
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
+                    // An import has only the tenants of its backup, and the operator creates the later ones again.
+                    if !cluster.read_committed_state(|state| state.has_whole_history()) {
+                        let result = self.create_missing_tenants(cluster).await;
+                        result.map_err(|error| error.to_string())?;
+                    }
                 }
                 cluster
                     .wait_until(world.now() + bound, || check_rollback_admission(cluster))

@@ -49,16 +49,22 @@ struct TenantLoad<'a> {
 }
 
 impl Plan {
-    pub(super) async fn create_tenants(&self, cluster: &Cluster) {
+    pub(super) async fn create_missing_tenants(
+        &self,
+        cluster: &Cluster,
+    ) -> Result<(), ClientError> {
         if !self.has_tenants {
-            return;
+            return Ok(());
         }
         let operator = cluster.create_client(cluster.operator_runtime());
         let tenants = TENANTS.map(|name| (name, QUOTAS));
         for (name, quotas) in tenants.into_iter().chain([(FAMILY_TENANT, Quotas::default())]) {
-            let request = SetTenant { quotas, generation: None };
-            operator.set_tenant(&parse_name(name), request).await.expect("no fault is active");
+            let name = parse_name(name);
+            if cluster.read_committed_state(|state| state.require_tenant(&name).is_err()) {
+                operator.set_tenant(&name, SetTenant { quotas, generation: None }).await?;
+            }
         }
+        Ok(())
     }
 
     pub(super) async fn run_tenants(&self, cluster: &Cluster) {
