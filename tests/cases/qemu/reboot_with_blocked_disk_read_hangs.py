@@ -41,7 +41,7 @@ def flip_stored_bit(cluster, pattern):
 
 
 def check_reboot_with_blocked_read():
-    cluster = QemuCluster(host_flags=f"{NO_CHECKPOINT_FLAGS} --no-peer-reads")
+    cluster = QemuCluster(host_flags=f"{NO_CHECKPOINT_FLAGS} --no-peer-reads --read-back")
     sandbox = Sandbox.create(timeout=600)
     session_id = sandbox.sandbox_id
     sandbox.commands.run(WRITE_COMMAND, user="root")
