@@ -38,8 +38,11 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | `destroyed_during_upload` takes each PUT for a capture at or below the latest saved one as a repair | Too broad: it also exempts the upload of a replaced VM, once its successor has saved |
 | `chaos` migrates sessions | Its seeds have another workload, including 814 of the starved cluster. Even seeds keep the drain through the store. |
 | The process tests and the cases set `--evict-on-drain` | They are as strict as before, but **the default drain is tested only by the migration tests, odd seeds of `chaos` and `swarm`**. `SANDPLANE_EVICT_ON_DRAIN=false` selects it for the cases. |
-| `fine_pages_agree_with_real_pages_on_stable_and_changing_working_sets` has 24 hosts and VMs of 192 MiB, because pins removed its faults | **The workload was chosen among five, of which two missed the tolerance of 20%**, with 21 and 23%. The test shows agreement for this workload only. |
+| `fine_pages_agree_with_real_pages_on_stable_and_changing_working_sets` has 24 hosts and VMs of 192 MiB, because pins removed its faults | **The workload was chosen among five, of which two missed the tolerance of 20%**, with 21 and 23%. The former workload runs again with that tolerance, but without the check for enough faults. Agreement on resumes that fault is shown for the chosen workload only. |
 | `swarm` seeds with tenants, a fifth, have no capacity pressure | No seed combines the two |
+| The simulated operator creates missing tenants after a recovery without `has_whole_history` | Right for an import, as the manual requires. **Too broad: that flag stays false, so a later replay in the same run can lose a tenant unnoticed,** as can a replay that wrongly reports a gap. Any other replay still fails if the family's tenant cannot resume. No simulated recovery compares tenants, quotas or keys; the history check with tenants uses them across replays. |
+| A scaled cache is larger by the page hashes of its pack indexes | The model was wrong, and caches now have their stated size. Scenarios have less cache pressure than when their bounds were set. The cap of `hosts-return-empty` fell from 4 to 1 s. |
+| The new test of a faulty peer opens another guest handle after each move | Its assertions on the peer are the same. It no longer covers a handle that is bound to a paused or killed host. |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |
 
 ### As strict, or the mechanism is gone
@@ -73,7 +76,22 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | The process test of capacity pressure accepts either victim | `orderings/pressure.rs` asserts the order |
 | The lease tests' proxies have their own threads; `dev_omits_unsaved_sessions` creates concurrently; three assertions accept any timer of a running VM; clean restarts and five replicas in the sweeps | Setups and further faults, with the same checks |
 | `restore_forgets_template` no longer expects the refusal of a second build | Rebuilds are allowed. It checks that the session keeps its image. |
+| The search for planted bugs spreads each bug's seeds over all cores | The same bounds, expected check and run without the bug. Seeds start in order and all started ones finish, so it finds the same first seed. |
+| `reboot_with_blocked_disk_read_hangs` has `--no-peer-reads` and `--read-back` | A peer or a pin would supply the damaged page. The case still asserts that the read blocks, and its checks are the same. |
+| `rewritten_file_grows_snapshot` has no `--control`; `agents_resume_replaces_saved_sandbox` passes its paths to its virtual environment; the test of a faulty peer reads metrics with their token | The same limit and assertions |
+| `DELETE /templates/base` expects 403 instead of 501 | The route now exists. The refusal and its message are still checked. |
 | The late checkpoint in the history's checker, `rollback_to_damaged_snapshot`, the rollback's wait for its activation, the restore sweep in two forms | Stricter |
+
+### The restart of a lease's timer during a renewal
+
+This [product change](bugs/stalled-renewal-expires-lease.md) was judged by reading.
+
+| Question | Verdict |
+|---|---|
+| Can it hasten an expiry? | No. `started_at` only advances, the new deadline is one more term of a maximum, and `is_expiry_proposed` stays set. |
+| Can a refused renewal postpone an expiry for ever? | No. `find_sender` rejects unsupported rules, a replaced incarnation and a recovery that admits no hosts before the timer restarts. A stale generation is read again on the retry. No test asserts that these two sets of conditions match. |
+| Can a host without a grant keep its lease? | Only while renewals cannot commit, its heartbeats arrive and it receives replies, as R21 requires. A host without replies is denied, which restarts no timer. |
+| What remains? | An expiry that was proposed before the heartbeat can still commit, and a new leader counts from the recorded silence. |
 
 ## The 23 tests that were loosened before release 9804ebf
 
