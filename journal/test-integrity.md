@@ -40,7 +40,7 @@ now reads the whole snapshot, and one with a `not_serving` read on an overloaded
 | The process tests and the cases set `--evict-on-drain` | They are as strict as before, but **the default drain is tested only by the migration tests, odd seeds of `chaos` and `swarm`**. `SANDPLANE_EVICT_ON_DRAIN=false` selects it for the cases. |
 | `fine_pages_agree_with_real_pages_on_stable_and_changing_working_sets` has 24 hosts and VMs of 192 MiB, because pins removed its faults | **The workload was chosen among five, of which two missed the tolerance of 20%**, with 21 and 23%. The former workload runs again with that tolerance, but without the check for enough faults. Agreement on resumes that fault is shown for the chosen workload only. |
 | `swarm` seeds with tenants, a fifth, have no capacity pressure | No seed combines the two |
-| The simulated operator creates missing tenants after a recovery without `has_whole_history` | Right for an import, as the manual requires. **Too broad: that flag stays false, so a later replay in the same run can lose a tenant unnoticed,** as can a replay that wrongly reports a gap. Any other replay still fails if the family's tenant cannot resume. No simulated recovery compares tenants, quotas or keys; the history check with tenants uses them across replays. |
+| The simulated operator creates missing tenants after a recovery without `has_whole_history` | Right for an import, as the manual requires. **Too broad: that flag stays false, so a later replay in the same run can lose a tenant unnoticed,** as can a replay that wrongly reports a gap. Any other replay still fails if the family's tenant cannot resume. No simulated recovery compares tenants, quotas or keys; the history check with tenants uses them across replays. Narrowed as the review proposed: only a round that imports creates tenants, and every other must restore their names and quotas. |
 | A scaled cache is larger by the page hashes of its pack indexes | The model was wrong, and caches now have their stated size. Scenarios have less cache pressure than when their bounds were set. The cap of `hosts-return-empty` fell from 4 to 1 s. |
 | The new test of a faulty peer opens another guest handle after each move | Its assertions on the peer are the same. It no longer covers a handle that is bound to a paused or killed host. |
 | Every tenth seed of `swarm` recovers instead of settling | A sweep has a tenth fewer checks of the settling bound and of leaks |

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientError};
 use sandplane_coordinator::RecoveryOptions;
-use sandplane_lifecycle::{DeadReason, LeaseState, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, LeaseState, Quotas, SessionId, SessionState, TenantName};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{ResumeSession, Session};
 use sandplane_protocol::guest::Device;
@@ -42,13 +42,13 @@ impl Plan {
     /// parameter of a session or a delete.
     pub fn run_with_restore(&self, options: &RunOptions) -> RunReport {
         let has_tail = self.seed.is_multiple_of(TAIL_SEED_INTERVAL);
-        self.run_with_recoveries(options, Cluster::restore_backup, has_tail)
+        self.run_with_recoveries(options, Cluster::restore_backup, has_tail, false)
     }
 
     /// Like [`Self::run_with_restore`], and the archived log is lost with the replicas. A name or an
     /// inherited snapshot that the backup lacks may be lost with it, but none of its objects.
     pub fn run_with_import(&self, options: &RunOptions) -> RunReport {
-        self.run_with_recoveries(options, Cluster::import_backup, false)
+        self.run_with_recoveries(options, Cluster::import_backup, false, true)
     }
 
     fn run_with_recoveries(
@@ -56,6 +56,7 @@ impl Plan {
         options: &RunOptions,
         restore: RestoreBackup,
         has_tail: bool,
+        is_archive_lost: bool,
     ) -> RunReport {
         let mut config = self.cluster.clone();
         // Recovery assumes that no request of the lost replicas arrives after their leases expired.
@@ -90,17 +91,21 @@ impl Plan {
                         resume_in_tail(cluster, &operator).await;
                     }
                     // Replicas can be lost before they write the first segment.
+                    let allows_import = !cluster.has_archived_log();
+                    let tenants = list_tenants(cluster);
                     cluster.set_recovery_options(RecoveryOptions {
                         are_former_replicas_stopped,
-                        allows_import: !cluster.has_archived_log(),
+                        allows_import,
                     });
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
                     // An import has only the tenants of its backup, and the operator creates the later ones again.
-                    if !cluster.read_committed_state(|state| state.has_whole_history()) {
+                    if is_archive_lost || allows_import {
                         let result = self.create_missing_tenants(cluster).await;
                         result.map_err(|error| error.to_string())?;
+                    } else if list_tenants(cluster) != tenants {
+                        return Err(format!("the replay did not restore the tenants {tenants:?}"));
                     }
                 }
                 cluster
@@ -253,6 +258,13 @@ async fn resume_in_tail(cluster: &Cluster, client: &Client) {
         record_coverage("vm_started_in_tail");
     }
     set_archive_stalled(false);
+}
+
+fn list_tenants(cluster: &Cluster) -> Vec<(TenantName, Option<Quotas>)> {
+    cluster.read_committed_state(|state| {
+        let get_quotas = |name: &TenantName| Some(state.require_tenant(name).ok()?.quotas);
+        state.list_tenants().map(|name| (name.clone(), get_quotas(&name))).collect()
+    })
 }
 
 fn check_admission(cluster: &Cluster) -> Result<(), String> {
