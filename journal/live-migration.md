@@ -39,9 +39,31 @@ Reduced scenarios, seed 0, as the time until the wave's last eviction and the nu
 The second row was the first design, and it gained nothing under congestion: the quiet half of the VMs still had everything to upload.
 
 The congested store stays congested, since the moved VMs are evicted later. Missed requests were 1,177 against 1,349, and the downloads doubled to 1,097 GB. Returns to
-a running VM took 26 to 30 s at p99 instead of 0.1 s, with the same maximum of about 50 s. None of those is in the first 100 s, which contain all migrations. The cause is not diagnosed.
+a running VM took 26 to 30 s at p99 instead of 0.1 s, with the same maximum of about 50 s.
 
-With migration `combined` passes too, and `hosts-return-empty` fails only its minimum number of evictions. `fleet-roll-full` with migration was stopped after 1,000 s on an overloaded machine, without a result. The built-in scenarios keep evicting, since they test that wave.
+With migration `combined` passes too, and `hosts-return-empty` fails only its minimum number of evictions. The scenarios that test the wave of evictions keep evicting.
+
+### The slow returns need a shortage of slots
+
+The first guess was that a moved VM loads its pages from the congested store. It was wrong: with more slots and the same store, no return is slow.
+The moved VMs take the free slots of the other 27 hosts, and the store cannot take the evictions that would free some. From 60 s after the drain, resumes are refused for lack of capacity.
+
+| Reduced congested roll, seed 0 | Running VM, p99 (max) | Resume, p50 | Missed resumes | Wave |
+|---|---|---|---|---|
+| Eviction, 64 slots on each host | 0.10 s (50) | 0.15 s | 245 | 3,727 s |
+| Migration, 64 slots | 26 s (54) | 16 s | 256 | 48 s |
+| Migration, 96 slots | 0.10 s (0.15) | 0.15 s | 0 | 14 s |
+
+The slow samples are probably periods that start late because their session's previous one waited for a slot, since a latency counts from the schedule. They were not traced individually.
+The default stays. Its cost is the second row's median: a nearly full fleet fills sooner, because a drain keeps no slots free for resumes.
+
+### `fleet-roll-full` does not test migration
+
+It did not hang in the 1,000 s of load that were run, which took 67 s and missed no request. It was not run to its end, so the earlier timeout on an overloaded machine is not fully explained.
+
+But nearly all its migrations stall: 600 s of load had 2,070 request timeouts and 453 `MigrationStalled` reports, and three transfers completed. The reports of `Departing` end about 500 s after the drain.
+The likely cause is the scaling. A read is limited to 1 MiB of unscaled pages, and a simulated page of 8 bytes is charged as 32 MiB. So a VM's 12 GiB are one read of
+3,072 bytes, which exceeds the request timeout of 20 s. That limit must scale with the pages before this scenario can judge drains of large VMs. The slowest return to a running VM, 8.4 s, was not traced.
 
 ## Measurements
 
