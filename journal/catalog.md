@@ -108,3 +108,20 @@ Unpacking each layer over the previous ones, and deleting what its whiteouts nam
 an upper layer's deletion to the builder's own files. So the layers are merged as archives, in two passes, and the existing unpacking of one archive
 follows. That decompresses each layer twice; the cost was not measured. A hard link must keep the contents that its target had in its own layer, so the
 merge maps each path to an entry, and writes an entry under the first path that still has it.
+
+## Entries, lenders and roots
+
+A fork's saved snapshot is at first its parent's. Its own snapshots then store only what it has changed, and name the
+[owner](../docs/snapshot-format.md#manifest) of each inherited pack. Objects stay under the keys of the session that wrote them.
+
+The coordinators record each fork call and each named snapshot as an **entry**, with its children and its **lenders**: the ancestors
+whose packs it may use. The [collection](../docs/snapshot-format.md#collection) of a lender keeps what any of these roots refers to:
+
+| Entry | Roots |
+|---|---|
+| Named | Its snapshot |
+| A fork's, or one whose name is deleted | Each child's saved snapshot, and the snapshot from which its VM was restored |
+| With a child that is corrupt, or awaits consent after a recovery | All that the lender had stored when the entry was created |
+
+A lender is collected when a child is evicted or deleted, when a name is deleted, and in each sweep. A deleted one keeps its record
+until no root refers to it. See [Deleted data](../docs/security.md#deleted-data) for what remains of it meanwhile.

@@ -67,7 +67,7 @@ The likely cause is the scaling. A read is limited to 1 MiB of unscaled pages, a
 
 ## Measurements
 
-`docs/migration.md` has the comparison on processes. A QEMU guest under emulation that printed a line every 10 ms moved 7 MiB in four rounds. Its last round of 1.2 MiB took 41 to
+The last section has the comparison on processes. A QEMU guest under emulation that printed a line every 10 ms moved 7 MiB in four rounds. Its last round of 1.2 MiB took 41 to
 46 ms, and loading its device state 28 to 31 ms. Through a `fleet roll` of three hosts with four such guests and six moves, all 20 streams of the Python SDK had each numbered line once. Nothing was measured between machines.
 
 ## Failures on the way
@@ -80,3 +80,28 @@ The likely cause is the scaling. A read is limited to 1 MiB of unscaled pages, a
 ## Left to do
 
 A roll does not prefer upgraded hosts, so a sandbox can move several times. Pages are sent uncompressed, and outside the I/O scheduler. A move restarts the idle timeout.
+
+## Steps
+
+| Step | Source | Destination |
+|---|---|---|
+| 1. The intent is committed and [archived](../docs/architecture.md#waits-for-the-archive) | Serves. Stops saving, and [pins or reads back](../docs/uploads.md#pins) its saved snapshot. | Restores that snapshot, with the source as its [peer](../docs/restore.md#peers) |
+| 2. Pre-copy | Serves, and is captured for each round | Pulls the pages written since the snapshot, and then those written during the previous round |
+| 3. Last round | Holds new requests, lets open ones finish, and freezes | Pulls the remaining pages and the device state, and reports that it is restored |
+| 4. The activation is committed, under a new epoch | Refuses the held requests with `stale_epoch` | Serves. It saves the received writes within their `max_unsaved_age`, and answers pending checkpoint calls. |
+| 5. The activation is archived | Is destroyed | Loads the other pages, as after any resume |
+
+The pre-copy ends after a round of at most 256 KiB, after one that is not a quarter smaller than its predecessor, or after eight. So a guest that writes
+faster than the link still moves, and pauses for as long as its last round takes.
+
+## A drain by migration and by eviction
+
+| One sandbox under a request every 2 ms | Drain | Pause, median of a run (slowest) | Until it runs elsewhere | Bytes |
+|---|---|---|---|---|
+| Writes 1 MiB/s | Migration | 28 to 30 ms (98) | 0.2 s | 2.4 MiB from the source |
+| | Eviction | 255 to 316 ms (444) | 1.6 to 1.7 s | 1.6 MiB uploaded |
+| Writes 64 MiB/s | Migration | 13 to 17 ms (35) | 0.6 s | 120 to 123 MiB from the source |
+| | Eviction | 398 to 442 ms (499) | 3.0 s | 102 MiB uploaded |
+
+These are two runs of five to seven drains each, 2 s after a checkpoint, of a 256 MiB stand-in on `dev --hosts 2 --store-latency 30ms`, in the test profile. The
+hosts shared one 32-core machine at a load of 41 to 70, with no limit on their link. No request failed.

@@ -99,7 +99,7 @@ from this table, and its 9 MiB working set from the variant without preloading.
 | dirty MiB | 2 (4) | 14 (38) | 4 (5) | 4 (16) | 104 (106) | 5 (106) |
 | uploaded MiB | 1 (3) | 4 (10) | 2 (3) | 2 (4) | 67 (68) | 3 (68) |
 
-[The docs](../docs/qemu.md#measurements) have a release build of a later commit on an idle machine, with 2
+[Later measurements](qemu-design.md#measurements) have a release build of a later commit on an idle machine, with 2
 samples for each command in each of 3 runs. The resume call fell from 405 to 155 ms, and the first answer
 from 818 to 503 ms.
 
