@@ -33,7 +33,7 @@ standard error, and moves the session to another host.
 | Random state | The kernel's generator is reseeded from the host before the first request of every run. A process that is in the template keeps its own user-space state. |
 | Free memory | The guest kernel zeroes what it frees, so snapshots leave it out. |
 | Deleted files | The root file system is mounted with `discard`, so their blocks leave the next snapshot once ext4 has committed the deletion. A guest of an earlier release's template needs `fstrim /` as root. The space on the host is freed by the eviction. |
-| Network | A [gateway process](../docs/network.md) starts at the first frame of a run, and ends with that run. |
+| Network | A [gateway process](../docs/sandboxes.md#network) starts at the first frame of a run, and ends with that run. |
 | Full host disk | The guest sees no error. It blocks, and continues within a second after space is freed. A capture needs no space: the supervisor keeps the changes in memory until the VM ends, up to the guest's memory size for each of memory and disk. It reads an eager guest's further disk changes from QEMU's own file, and captures again if the guest changes one during the upload. |
 
 ## Confinement
