@@ -9,7 +9,7 @@ groups:
           severity: page
         annotations:
           summary: "Fewer than two replicas are ready; VMs freeze when their leases end"
-          runbook: docs/production.md#sandplanenoquorum
+          runbook: docs/runbook.md#sandplanenoquorum
       - alert: SandplaneReplicaDown
         expr: up{job="sandplane-coordinator"} == 0 or sandplane_replica_is_ready == 0
         for: 2m
@@ -17,7 +17,7 @@ groups:
           severity: page
         annotations:
           summary: "Replica {{ $labels.instance }} is down or not ready"
-          runbook: docs/production.md#sandplanereplicadown
+          runbook: docs/runbook.md#sandplanereplicadown
       - alert: SandplaneFrequentElections
         expr: max(delta(sandplane_replica_term[15m])) > 5
         for: 5m
@@ -25,14 +25,14 @@ groups:
           severity: ticket
         annotations:
           summary: "The Raft term rose by more than 5 in 15 minutes"
-          runbook: docs/production.md#sandplanefrequentelections
+          runbook: docs/runbook.md#sandplanefrequentelections
       - alert: SandplaneEpochAlarm
         expr: max(sandplane_epoch_alarms + sandplane_log_is_lost) > 0
         labels:
           severity: page
         annotations:
           summary: "The coordinators' state is older than a host's"
-          runbook: docs/production.md#sandplaneepochalarm
+          runbook: docs/runbook.md#sandplaneepochalarm
       - alert: SandplaneRecoverySlow
         expr: max(sandplane_recovery_in_progress) > 0
         for: 10m
@@ -40,7 +40,7 @@ groups:
           severity: page
         annotations:
           summary: "The recovery from a backup has not ended, and session requests get 503"
-          runbook: docs/production.md#sandplanerecoveryslow
+          runbook: docs/runbook.md#sandplanerecoveryslow
       - alert: SandplaneReplicaStoreErrors
         expr: sandplane_replica_store_is_failing > 0
         for: 2m
@@ -48,7 +48,7 @@ groups:
           severity: page
         annotations:
           summary: "Replica {{ $labels.instance }} cannot use the object store"
-          runbook: docs/production.md#sandplanereplicastoreerrors
+          runbook: docs/runbook.md#sandplanereplicastoreerrors
       - alert: SandplaneArchiveLag
         expr: min(sandplane_archive_lag_seconds and sandplane_replica_is_ready == 1) > 30
         for: 1m
@@ -56,7 +56,7 @@ groups:
           severity: page
         annotations:
           summary: "The log is not being archived, so saves, creates and deletes wait"
-          runbook: docs/production.md#sandplanearchivelag
+          runbook: docs/runbook.md#sandplanearchivelag
       - alert: SandplaneHostsUnhealthy
         expr: max(sandplane_unhealthy_hosts) > 0
         for: 5m
@@ -64,7 +64,7 @@ groups:
           severity: ticket
         annotations:
           summary: "{{ $value }} hosts send heartbeats but are not healthy"
-          runbook: docs/production.md#sandplanehostsunhealthy
+          runbook: docs/runbook.md#sandplanehostsunhealthy
       - alert: SandplaneHostsSilent
         expr: max(sum without (state) (sandplane_hosts{state=~"suspect|expired"}) + sandplane_undrained_lost_hosts) > 0
         for: 1m
@@ -72,7 +72,7 @@ groups:
           severity: ticket
         annotations:
           summary: "{{ $value }} hosts are suspect, expired or lost"
-          runbook: docs/production.md#sandplanehostssilent
+          runbook: docs/runbook.md#sandplanehostssilent
       - alert: SandplaneSessionsUnreachable
         expr: max(sandplane_sessions{state="unreachable"}) > 0
         for: 1m
@@ -80,14 +80,14 @@ groups:
           severity: page
         annotations:
           summary: "{{ $value }} sessions are on hosts whose leases have expired"
-          runbook: docs/production.md#sandplanesessionsunreachable
+          runbook: docs/runbook.md#sandplanesessionsunreachable
       - alert: SandplaneSessionsLost
         expr: max(sandplane_lost_sessions) > 0
         labels:
           severity: ticket
         annotations:
           summary: "{{ $value }} sessions are dead or need a rollback because their hosts are lost"
-          runbook: docs/production.md#sandplanesessionslost
+          runbook: docs/runbook.md#sandplanesessionslost
       - alert: SandplaneResumesFailing
         expr: sum(rate(sandplane_resume_failures_total[5m])) > 0.1
         for: 5m
@@ -95,7 +95,7 @@ groups:
           severity: page
         annotations:
           summary: "Resumes are answered with 429 or 503"
-          runbook: docs/production.md#sandplaneresumesfailing
+          runbook: docs/runbook.md#sandplaneresumesfailing
       - alert: SandplaneResumesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(sandplane_resume_seconds_bucket[10m]))) > 5
         for: 10m
@@ -103,7 +103,7 @@ groups:
           severity: ticket
         annotations:
           summary: "The 99th percentile of cold resumes is above 5 s"
-          runbook: docs/production.md#sandplaneresumesslow
+          runbook: docs/runbook.md#sandplaneresumesslow
       - alert: SandplaneUnsavedWorkOld
         expr: sandplane_host_unsaved_age_seconds > 3600
         for: 5m
@@ -111,7 +111,7 @@ groups:
           severity: page
         annotations:
           summary: "A loss of host {{ $labels.instance }} would lose more than an hour of work"
-          runbook: docs/production.md#sandplaneunsavedworkold
+          runbook: docs/runbook.md#sandplaneunsavedworkold
       - alert: SandplaneCollectionFailures
         expr: increase(sandplane_collection_failures_total[5m]) > 0
         for: 10m
@@ -119,7 +119,7 @@ groups:
           severity: ticket
         annotations:
           summary: "Replica {{ $labels.instance }} cannot delete objects, so deleted sessions keep their data"
-          runbook: docs/production.md#sandplanecollectionfailures
+          runbook: docs/runbook.md#sandplanecollectionfailures
       - alert: SandplaneStoreErrors
         expr: >-
           rate(sandplane_host_store_retries_total[5m]) / rate(sandplane_host_store_requests_total[5m]) > 0.05
@@ -130,11 +130,11 @@ groups:
           severity: ticket
         annotations:
           summary: "Store requests of {{ $labels.instance }} fail or get no answer"
-          runbook: docs/production.md#sandplanestoreerrors
+          runbook: docs/runbook.md#sandplanestoreerrors
       - alert: SandplaneInvalidReads
         expr: increase(sandplane_host_invalid_reads_total[15m]) > 0
         labels:
           severity: ticket
         annotations:
           summary: "Host {{ $labels.instance }} read snapshot data that failed verification"
-          runbook: docs/production.md#sandplaneinvalidreads
+          runbook: docs/runbook.md#sandplaneinvalidreads

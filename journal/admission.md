@@ -33,4 +33,4 @@ to repeat an unanswered resume every second, so that a lost reply costs little. 
 would have been 6,000 commands a second. A replica whose state already shows the drain now waits first,
 and commits afterwards.
 
-`docs/sizing.md` has the throughput under three times the capacity.
+`docs/deploy.md#sizing` has the throughput under three times the capacity.

@@ -97,7 +97,7 @@ These stood in the manual until lazy restore replaced them.
 
 ### Stand-in processes
 
-These figures are from a release build of the tag `baseline`, with [stand-in VMs](../docs/stand-in-vm.md),
+These figures are from a release build of the tag `baseline`, with [stand-in VMs](../docs/testing.md#the-stand-in-vm),
 and say nothing about a hypervisor. The coordinators, hosts, throttled store and load generator
 share one virtual machine: 32 AMD EPYC cores, 125 GiB of memory, Linux 6.18, and ext4 on a virtio
 disk. They communicate over loopback, and only the store limits bandwidth.
@@ -105,7 +105,7 @@ disk. They communicate over loopback, and only the store limits bandwidth.
 Each workload ran three times, with `--seed 1`, `2` and `3`. A cell has the three values or their
 range. **No run has enough samples for a p99**, so the tables give the maximum, and no run includes
 a wave of thousands of evictions. No run had a miss, a wrong answer or a broken promise.
-[Workloads](../docs/workloads.md#the-report) defines each kind of latency.
+[Workloads](../docs/testing.md#the-report) defines each kind of latency.
 
 | Measure | Goal | Measured | Result |
 |---|---|---|---|
@@ -287,5 +287,5 @@ falls on a miss, and means at least that.
 | `replica-race` | 3 of 3 |  | 4.1 to 4.2 | 30 | 0 | 5 to 7 |
 
 No run broke a promise. The five failures of `combined` come from the scenario's own load and
-[checks](../docs/scenarios.md#built-in-scenarios), and end the run early. With eager restores the store serves
+[checks](../docs/testing.md#scenarios), and end the run early. With eager restores the store serves
 45 resumes a second, so the scenarios with 70 returns a second queue for minutes.

@@ -112,10 +112,10 @@ merge maps each path to an entry, and writes an entry under the first path that 
 ## Entries, lenders and roots
 
 A fork's saved snapshot is at first its parent's. Its own snapshots then store only what it has changed, and name the
-[owner](../docs/snapshot-format.md#manifest) of each inherited pack. Objects stay under the keys of the session that wrote them.
+[owner](../docs/storage.md#manifest) of each inherited pack. Objects stay under the keys of the session that wrote them.
 
 The coordinators record each fork call and each named snapshot as an **entry**, with its children and its **lenders**: the ancestors
-whose packs it may use. The [collection](../docs/snapshot-format.md#collection) of a lender keeps what any of these roots refers to:
+whose packs it may use. The [collection](../docs/storage.md#collection) of a lender keeps what any of these roots refers to:
 
 | Entry | Roots |
 |---|---|
@@ -124,4 +124,4 @@ whose packs it may use. The [collection](../docs/snapshot-format.md#collection) 
 | With a child that is corrupt, or awaits consent after a recovery | All that the lender had stored when the entry was created |
 
 A lender is collected when a child is evicted or deleted, when a name is deleted, and in each sweep. A deleted one keeps its record
-until no root refers to it. See [Deleted data](../docs/security.md#deleted-data) for what remains of it meanwhile.
+until no root refers to it. See [Deleted data](../docs/deploy.md#deleted-data) for what remains of it meanwhile.

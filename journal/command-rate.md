@@ -2,7 +2,7 @@
 
 **Problem.** The targets are 100,000 commands a second, five times etcd, and three times a wave of 60,000
 evictions with 700 resumes a second. The group had 60,000, 4.7 times, and about one wave. **None of the three
-is met**; the group now sustains two waves. `docs/sizing.md` has the machines and the final figures.
+is met**; the group now sustains two waves. `docs/deploy.md#sizing` has the machines and the final figures.
 
 ## Roofline of a command
 

@@ -7,11 +7,11 @@ One Raft group carries 800 hosts and 200,000 sessions in 700 MiB for each replic
 but not three times. The leader's CPU is the limit.
 
 **All figures on this page are from builds before release 9804ebf, and were not measured again.** They predate the
-[read-back](../docs/uploads.md#read-back) of evictions, and the rules below derive from them.
+[read-back](../docs/storage.md#read-back) of evictions, and the rules below derive from them.
 
 | Resource of a replica | Rule |
 |---|---|
-| Memory | 500 MiB, plus 44 KiB for each host, 1.2 KiB for each active session and 0.4 KiB for each idle or [recently deleted](../docs/replication.md#deleted-sessions) one. Add 60% for overload. Double it for a replica that receives a snapshot beside its old state. |
+| Memory | 500 MiB, plus 44 KiB for each host, 1.2 KiB for each active session and 0.4 KiB for each idle or [recently deleted](../docs/architecture.md#deleted-sessions) one. Add 60% for overload. Double it for a replica that receives a snapshot beside its old state. |
 | Cores | 4 for 800 hosts, at least 8 for 8,000 |
 | Disk | Twice the snapshot of about 200 bytes for each session, plus the log. Every resume waits for two syncs in sequence. |
 | Open files | Each host holds one, and a replica keeps other connections up to a quarter of the limit. Allow at least 65,536. |
@@ -89,7 +89,7 @@ and no template, and gets a request every 20 s. Evictions are requests instead o
 So this measures the control plane, not data transfer. Resumes are not pinned, so placement prefers the
 host that has the session cached.
 
-A second `bench` raced 64 clients with [random operations](../docs/workloads.md#random-operations) on 96
+A second `bench` raced 64 clients with [random operations](../docs/testing.md#random-operations) on 96
 sessions from second 54 on. The checkers found **no violation** in 2,038,261 requests with 878,205 verified
 answers, and 10,096 sessions were compared in full. No lease expired, and nothing was rolled back.
 

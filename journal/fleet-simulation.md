@@ -1,6 +1,6 @@
 # Simulating the whole fleet
 
-`docs/scenarios.md` describes the result, and [the calibration](simulator-calibration.md) has replaced this cost model. All figures are simulated, except times and memory of the
+`docs/testing.md#scenarios` describes the result, and [the calibration](simulator-calibration.md) has replaced this cost model. All figures are simulated, except times and memory of the
 simulator itself. Those were measured on a 32-core virtual machine at a load average of 30 to 100, where
 most runs got half of a hardware thread, so CPU times are inflated and wall times are up to twice the CPU
 times. No figure in this file was taken on an idle machine.
@@ -137,7 +137,7 @@ The sections above, and "First results", describe eager restores without caches 
 | **Pages of 32 MiB, one in each frame, and `range_bytes` scaled to 6 bytes** | Chosen. A working set takes as many requests as a real one, through the real hedging, and each is charged its share of the pack. |
 
 The model was not calibrated against an unscaled run or against real processes. Its working sets have 0, 1
-or 2 pages, and its page faults are too few; `docs/scenarios.md` lists the errors.
+or 2 pages, and its page faults are too few; `docs/testing.md#scenarios` lists the errors.
 
 - **A VM that is still loading depends on the store.** In `heartbeat-partition-store` at 1/50 of the size, a
   request to a watched VM timed out. The run was not replayed; the cause is taken to be a page fault during the
@@ -221,7 +221,7 @@ On `c3b4194`, `combined` passes seeds 0 and 1 at full size (51 million events ea
 ## Restored profiles, and bounds on misses
 
 Several scenarios had been made easier after they failed or ran long, and none bounded its misses. The easier values
-are reverted; `docs/scenarios.md` has the resulting figures.
+are reverted; `docs/testing.md#scenarios` has the resulting figures.
 
 | Restored | Effect at full size |
 |---|---|

@@ -51,7 +51,7 @@ so old entries replay alike. A lone resume therefore still causes a third entry,
 ## Measurements
 
 One virtual machine with 8 cores ran three replicas, a store, the synthetic hosts and the clients, so it was saturated in
-`cycle` and in the idle wave. `docs/sizing.md` has figures from separate machines. Each cell lists three runs, made
+`cycle` and in the idle wave. `docs/deploy.md#sizing` has figures from separate machines. Each cell lists three runs, made
 alternately with the other column's.
 
 8,000 hosts and 32,000 sessions. **The second column also has pipelined appends, the faster election after an exit and

@@ -2,7 +2,7 @@
 
 An eager restore downloads about 700 MB of a session's own data before the VM runs, which takes
 0.56 s on a 10 Gbit/s link even with nothing else to do. The goal is 250 ms at p99.
-[Restore](../docs/restore.md) describes the result.
+[Restore](../docs/storage.md#restore) describes the result.
 
 ## Roofline
 

@@ -85,7 +85,7 @@ A roll does not prefer upgraded hosts, so a sandbox can move several times. Page
 
 | Step | Source | Destination |
 |---|---|---|
-| 1. The intent is committed and [archived](../docs/architecture.md#waits-for-the-archive) | Serves. Stops saving, and [pins or reads back](../docs/uploads.md#pins) its saved snapshot. | Restores that snapshot, with the source as its [peer](../docs/restore.md#peers) |
+| 1. The intent is committed and [archived](../docs/architecture.md#waits-for-the-archive) | Serves. Stops saving, and [pins or reads back](../docs/storage.md#pins) its saved snapshot. | Restores that snapshot, with the source as its [peer](../docs/storage.md#peers) |
 | 2. Pre-copy | Serves, and is captured for each round | Pulls the pages written since the snapshot, and then those written during the previous round |
 | 3. Last round | Holds new requests, lets open ones finish, and freezes | Pulls the remaining pages and the device state, and reports that it is restored |
 | 4. The activation is committed, under a new epoch | Refuses the held requests with `stale_epoch` | Serves. It saves the received writes within their `max_unsaved_age`, and answers pending checkpoint calls. |

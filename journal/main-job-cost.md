@@ -62,5 +62,5 @@ The store sends d8eb9020 about 660 MB/s on average, of its limit of 750. Many se
 same schedule gives about a quarter as many cold resumes at the median, and the two columns do not describe the same returns. The costs for each restore include
 the evictions that a return ended.
 
-The binding of a return during an upload takes up to 1.0 s, which equals the [wait on a draining host](../docs/uploads.md#returns-during-a-drain).
+The binding of a return during an upload takes up to 1.0 s, which equals the [wait on a draining host](../docs/storage.md#drains).
 The wait of 5.1 s for a binding was in the quiet run.

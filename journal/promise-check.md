@@ -87,7 +87,7 @@ placed on a host as it was cut off took 10.4 s, about `suspect_timeout`.
 | | Seen | Cause | Change |
 |---|---|---|---|
 | 1 | The final `fleet verify` exited with 1, with `host_unchecked` for both destroyed hosts | It skipped only a `lost` host without VMs. A VM's record stays until its host reports the destruction, so after any permanent loss the command failed for ever. | It skips every `lost` host. `confirming_a_lost_host_settles_its_sessions` now runs it. |
-| 2 | 96% of the random load's requests were `get`, and only 4,528 of its answers were verified | The load leaves a session unused for about `idle_timeout`. At 5 minutes that soon held for every session. Its checks passed, but showed little. | From run 2 on, the file's `idle_timeout` is 500 ms while the cluster keeps 5 minutes, with 64 clients and a timeout of 3 s. The check requires 20,000 verified answers. `docs/workloads.md` warns of it. |
+| 2 | 96% of the random load's requests were `get`, and only 4,528 of its answers were verified | The load leaves a session unused for about `idle_timeout`. At 5 minutes that soon held for every session. Its checks passed, but showed little. | From run 2 on, the file's `idle_timeout` is 500 ms while the cluster keeps 5 minutes, with 64 clients and a timeout of 3 s. The check requires 20,000 verified answers. `docs/testing.md#the-workload-file` warns of it. |
 | 3 | Healthy coordinators logged `snapshot object is corrupt` at error level, 8 times | A collector read the manifest of a snapshot that had just been replaced and collected. It skipped that pass correctly; only the message was false. | The engine warns that the object is damaged or was collected. A host logs an error when a restore fails on corruption. |
 
 The simulator runs neither `fleet verify` nor a check of log levels, so it could not have found 1 or 3.

@@ -4,11 +4,11 @@
 
 | Check | Compares the promises with | Runs |
 |---|---|---|
-| [Simulator invariants](../docs/simulation.md#invariants) | The simulated VMs, stored objects and committed commands, at every change | In every `sandplane sim` run |
-| [History checker](../docs/workloads.md#histories) | What clients sent and received. It sees neither uploads nor VMs, nor whether a required rollback had a cause. | In `sim`, `bench`, `chaos` and `check` |
-| [`sandplane chaos`](../docs/fault-testing.md) | Real processes under faults. It also requires a cause for each reported loss. | `a_short_run_keeps_every_promise` |
+| [Simulator invariants](../docs/testing.md#invariants) | The simulated VMs, stored objects and committed commands, at every change | In every `sandplane sim` run |
+| [History checker](../docs/testing.md#histories) | What clients sent and received. It sees neither uploads nor VMs, nor whether a required rollback had a cause. | In `sim`, `bench`, `chaos` and `check` |
+| [`sandplane chaos`](../docs/testing.md#faults-on-real-processes) | Real processes under faults. It also requires a cause for each reported loss. | `a_short_run_keeps_every_promise` |
 
-[Planted bugs](../docs/planted-bugs.md) show that these checks find mistakes, and the [scenarios](../docs/scenarios.md) run them
+[Planted bugs](../docs/planted-bugs.md) show that these checks find mistakes, and the [scenarios](../docs/testing.md#scenarios) run them
 at 800 hosts.
 
 | | State machines and snapshot engine | Real processes | The simulator's check can fail |

@@ -14,17 +14,17 @@ standard error, and moves the session to another host.
 | | Lazy | Eager |
 |---|---|---|
 | Needs | x86-64, Linux 6.1, access to `/dev/userfaultfd`, and `ptrace` of its own children, with which the supervisor creates a userfaultfd inside QEMU | No privilege |
-| QEMU's memory and disk | QEMU maps the memfd into which the agent [installs pages](../docs/stand-in-vm.md#missing-pages). The supervisor serves the disk through NBD. | Copies of the supervisor's files |
+| QEMU's memory and disk | QEMU maps the memfd into which the agent [installs pages](../docs/storage.md#restore). The supervisor serves the disk through NBD. | Copies of the supervisor's files |
 | The guest runs after | The working set has loaded | Every page has loaded and been copied |
 | The first access to a loaded page outside the working set | One minor fault for each 4 KiB, from which the predictor learns of the read | No extra cost |
 | Dirty pages | Those that have lost their write protection. Before Linux 6.7 each first write waits for the supervisor. | Those that differ from the supervisor's |
 | A capture's pause grows with | The memory written while the other dirty pages were copied | All allocated memory and disk |
-| The host's disk loses a write | The page is [repaired](../docs/restore.md#lost-pages) if the saved snapshot has it. Otherwise the VM exits when it reads that page. | On XFS, ext4 and Btrfs, also under overlayfs, nothing is lost: the restore syncs the disk's copy, and QEMU repeats a failed write. The guest, and a capture of it, wait for the device. QEMU uses `O_DIRECT` on XFS and on ext4 with extents and without `data=journal`. Elsewhere it syncs each write, one at a time, if a probe shows that a sync leaves no dirty page. In both modes its `blkdebug` driver aligns requests to 4 KiB, so a partial page is zeroed by a write, and is not discarded. A tmpfs needs neither. On any other file system, such as a `volatile` overlayfs or one without the file attribute `S`, each restore fails and the host logs the reason. With `--qemu-restore eager-buffered` the VM runs there, and after a failed writeback exits before its next answer or capture. A lost page of the supervisor's own files fails at most the open capture, and the next one writes it again. |
+| The host's disk loses a write | The page is [repaired](../docs/storage.md#lost-pages) if the saved snapshot has it. Otherwise the VM exits when it reads that page. | On XFS, ext4 and Btrfs, also under overlayfs, nothing is lost: the restore syncs the disk's copy, and QEMU repeats a failed write. The guest, and a capture of it, wait for the device. QEMU uses `O_DIRECT` on XFS and on ext4 with extents and without `data=journal`. Elsewhere it syncs each write, one at a time, if a probe shows that a sync leaves no dirty page. In both modes its `blkdebug` driver aligns requests to 4 KiB, so a partial page is zeroed by a write, and is not discarded. A tmpfs needs neither. On any other file system, such as a `volatile` overlayfs or one without the file attribute `S`, each restore fails and the host logs the reason. With `--qemu-restore eager-buffered` the VM runs there, and after a failed writeback exits before its next answer or capture. A lost page of the supervisor's own files fails at most the open capture, and the next one writes it again. |
 
 | Topic | Behaviour |
 |---|---|
 | One instant | A capture stops the guest, its disk requests and its input, and buffers its remaining output. It then saves the device state, checks in it that no output is pending, and copies the dirty memory. The guest then continues during the upload, for at least 100 ms before the next capture. |
-| Unsaved work | The dirty size of a guest that has executed since its last capture is unknown, so the guest counts as unsaved and gets [checkpoints](../docs/uploads.md). |
+| Unsaved work | The dirty size of a guest that has executed since its last capture is unknown, so the guest counts as unsaved and gets [checkpoints](../docs/storage.md#upload). |
 | Lease | The supervisor stops QEMU at the deadline, also while the agent is dead or paused, or the host's disk is stalled. A watchdog process does so while the supervisor is blocked or stopped. Only a boot that a capture waits for executes later. It checks the lease again after each read from the guest, before it forwards those bytes. |
 | Channel | Requests are streams over one virtio-serial port, which a handshake resynchronizes at the start of every run. At most 224 are open, and a further one gets 503. A checkpoint keeps them; a freeze cuts them. The guest agent drops a cut request that it has not read, and a cut upload that it has not committed. |
 | Transfers | Under software emulation on a loaded machine, the Python SDK [uploads 14 MiB/s and downloads 25 MiB/s](guest-channel.md). Beyond eight open requests, further ones get smaller buffers and are slower. |

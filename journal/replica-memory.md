@@ -2,7 +2,7 @@
 
 **Problem.** At 2,000,000 sessions, of which 400,000 are active, a replica held 2.6 to 3.0 GiB under load,
 restarted in 9 to 12 s, and needed 89 s to catch up from an empty disk. The machines are those of
-`docs/sizing.md`.
+`docs/deploy.md#sizing`.
 
 ## Breakdown
 

@@ -1,7 +1,7 @@
 # Ten times the fleet
 
 **Problem.** The coordinators had only run with 18 real hosts. The design limit is 8,000 hosts and
-2,000,000 sessions. `docs/sizing.md` has the results; this file has the changes, the mistakes and what
+2,000,000 sessions. `docs/deploy.md#sizing` has the results; this file has the changes, the mistakes and what
 is next. `command-rate.md`, `replica-memory.md` and `deleted-records.md` continue it, and replace its
 figures and its open points about replicas.
 

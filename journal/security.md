@@ -1,7 +1,7 @@
 # Credentials, TLS and deployment
 
 Before this work one API token opened every route, one node token made any host a possible replica,
-and everything was plaintext. [docs/security.md](../docs/security.md) has the result.
+and everything was plaintext. [docs/deploy.md#security](../docs/deploy.md#security) has the result.
 
 ## Host credentials
 

@@ -200,7 +200,7 @@ Of the later ones, only e23ed76, 7da6199, 6da0f0f, 4587de4, b8f187b, 2253564, fb
 | 553c5725 | `mutated_messages_are_decoded_in_bounded_memory` sets the new field of `QueryFloor` | As strict: the same messages and bound, with one more field to mutate |
 | 4cf9ad4f | `load/starved_cluster_stays_safe` retries a start only after `is not ready after` | Stricter: see the start of B14. The workload, the seed and the other checks are unchanged. |
 | 850ed90c, fa1c0af6 | New tests; `recovery/second_restore_prefers_abandoned_vm_without_hint` is a new expected failure, with a known issue | No existing test changed, and no existing case became an expected failure |
-| 8adc92ed | `retry_shell` also repeats a request whose response's body is cut | Looser on one point, where the former check was wrong; judged by reading, by a model that wrote none of it. `docs/qemu.md` says that a suspension cuts open requests, and the helper already repeated a cut before the header. A cut body with another cause now passes too, in this one test. The timeout, the delays, the check of the status, the exact count of suspensions and the expected output are the same. |
+| 8adc92ed | `retry_shell` also repeats a request whose response's body is cut | Looser on one point, where the former check was wrong; judged by reading, by a model that wrote none of it. `docs/sandboxes.md` says that a suspension cuts open requests, and the helper already repeated a cut before the header. A cut body with another cause now passes too, in this one test. The timeout, the delays, the check of the status, the exact count of suspensions and the expected output are the same. |
 | 25a51a7a | `discard_zeroes_exactly_its_sectors` expects that an eager guest's discard zeroes only its whole pages | As exact, for a weaker behavior; judged by a model that wrote none of it. It still compares every byte, with the same ranges. The lazy variant and BLKZEROOUT are unchanged. Two of the five eager discards must now change nothing, and no document promises zeros after a discard. Until 8a62ccdd the expectation was wrong if `TMPDIR` was on overlayfs or Btrfs: it depended on `is_direct_mode_expected`, but the synchronous mode aligns too. There the test's guest script reported three ranges for a correct product, in one run on each. |
 | 5bf075b0 | The steps of `store_that_has_only_the_marker_of_a_release_is_not_adopted` moved into a function, which a new test calls with two hosts | Stricter; judged by reading, by a model that wrote none of it. The former test keeps its stage, its host count and its assertions. The new one requires again that two hosts become ready and that the refusal holds beside them, which 65a1daa8 had dropped. Neither shows that a host registers while another host of the same cluster is refused. |
 | 668f3930 | `resumes_that_wait_for_a_drain_delay_no_other_resume` measures a second resume 8 s after the first, and returns the longer time | Stricter on the product; judged by reading, by a model that wrote none of it. The seed, the waiter counts, the first delay and both bounds are the same, and now two resumes must take under 0.2 s. Its check of the planted bug is easier to meet, after a failed run: either resume may exceed 1 s. That check still shows that the test detects the bug, because the product's bound applies to the same maximum. The setup has one more session, so the schedule differs from the former one. The 30 seeds that were run with the change were not repeated. |

@@ -8,7 +8,7 @@ because it would hit other users of the test machine.
 
 **Cause.** The defaults were `--max-vms` times the default size of a VM.
 
-**Fix.** The memory limit follows from the RAM and the cgroup's limit, with the factors in docs/production.md. Swap does
+**Fix.** The memory limit follows from the RAM and the cgroup's limit, with the factors in docs/deploy.md. Swap does
 not count. The factor for QEMU is from the design, not measured.
 
 The first fix also limited the disk to the file system's size. That made hosts with small disks refuse sessions that they had

@@ -1,6 +1,6 @@
 # A changed frame was served, and passed verification
 
-**Found by** a model that wrote none of the code, comparing `docs/security.md` with the format, and then on real processes.
+**Found by** a model that wrote none of the code, comparing `docs/deploy.md#security` with the format, and then on real processes.
 
 **How it showed.** After a page in a pack was replaced and its frame's checksum recomputed, the guest read the new bytes
 and `fleet verify` passed.

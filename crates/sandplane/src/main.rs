@@ -1,4 +1,4 @@
-//! The `sandplane` command: argument parsing and wiring. `docs/cli.md` is its manual.
+//! The `sandplane` command: argument parsing and wiring. `docs/configuration.md` is its manual.
 
 #![allow(
     clippy::disallowed_methods,

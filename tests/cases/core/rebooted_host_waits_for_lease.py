@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rebooted host's VMs count as ended when their lease expires, and no sooner (docs/guarantees.md, "Settling bound").
+"""A rebooted host's VMs count as ended when their lease expires, and no sooner (docs/concepts.md, "Settling bound").
 
 Steps: checkpoint a session, kill its agent and VM, replace the boot id in the host's records, and start the agent.
 Accept a rollback as soon as one is offered.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The documented rotation of a client token must work for the adapter.
 
-Steps, from docs/security.md, with SIGHUP after each: add a new client token on the coordinators; put it into the
+Steps, from docs/deploy.md#security, with SIGHUP after each: add a new client token on the coordinators; put it into the
 adapter's --api-token-file; remove the old one from the coordinators.
 Expected: after the second step the adapter accepts the new key and refuses the old one. After the third, the new key
 still lists, connects and runs a command.

@@ -2,7 +2,7 @@
 """Replacing the binary with install(1) must not change the VMs that a running agent starts.
 
 Steps: run a cluster from an installed binary, and save a session. Replace the file as step 1 of the rolling upgrade in
-docs/production.md does, with SANDPLANE_OTHER_BIN, or else with a copy. Resume the session, and create another.
+docs/deploy.md does, with SANDPLANE_OTHER_BIN, or else with a copy. Resume the session, and create another.
 Expected: both work, and their VMs run the agent's executable.
 --control does not replace the file. With a build of 0dd6cdd as SANDPLANE_OTHER_BIN the resume fails too.
 """

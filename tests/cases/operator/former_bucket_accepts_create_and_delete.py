@@ -3,7 +3,7 @@
 
 Steps: save "work", take a backup, move the bucket without a seal, and save the new session "late". With the host off,
 restore the backup on replicas that have the former endpoint. Start the host, delete "work" and create "late". Restore
-the backup again with the new endpoint, as docs/operations.md says.
+the backup again with the new endpoint, as docs/recovery.md says.
 Expected: a session that was "deleted, with a 204" stays deleted, and no create gives 201 for a saved session.
 With --control the first restore has the new endpoint too.
 """

@@ -2,8 +2,8 @@
 """A full disk must not hide that its host cannot use the store.
 
 Steps: write to a session on host-1. Fill that host's disk, cut its link to the store, and drain it, which
-docs/operations.md prescribes for a full disk. Needs root.
-Expected: `fleet status` exits with 1 (docs/cli.md: "if a node cannot use the store"), and the host's
+docs/runbook.md prescribes for a full disk. Needs root.
+Expected: `fleet status` exits with 1 (docs/configuration.md: "if a node cannot use the store"), and the host's
 sandplane_host_store_is_failing is 1.
 With --control the disk is not filled.
 """

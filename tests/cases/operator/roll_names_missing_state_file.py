@@ -2,7 +2,7 @@
 """A roll that stops at its first host must leave the state file in which that host can be skipped.
 
 Steps: stop the agent of host-1 for good and wait until it is lost. Run step 4 of the changelog's upgrade, `fleet roll
---no-restart -- true`. Set the host's step to "done" in the state file, as its message and docs/operations.md say, and
+--no-restart -- true`. Set the host's step to "done" in the state file, as its message and docs/runbook.md say, and
 repeat the command line.
 Expected: the file exists, and the second run exits with 0.
 With --control the lost host is host-2, whose turn is not the first.

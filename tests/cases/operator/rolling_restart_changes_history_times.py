@@ -2,7 +2,7 @@
 """After a rolling restart of the replicas, a session's history must not give wrong times.
 
 Steps: create and evict a session, and read its history. Wait 10 s. Restart one replica at a time, as the rolling
-upgrade in docs/production.md does, and read the history again.
+upgrade in docs/deploy.md does, and read the history again.
 Expected: every row that has a time has its earlier one, within 2 s.
 --control restarts only two replicas.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore must end although one of the three replicas cannot reach the store.
 
-Steps: save a session, and restore a backup as docs/operations.md says. No replica reaches the store until a leader is
+Steps: save a session, and restore a backup as docs/recovery.md says. No replica reaches the store until a leader is
 elected, and that replica never does. The other replicas and the host reach the store and each other.
 Expected: the recovery ends within 90 s.
 With --control a follower is cut off instead.

@@ -2,9 +2,9 @@
 """A restore from a backup must not end a host's shutdown before its VMs are saved.
 
 Steps: create a session, write "old", checkpoint it, take a backup and write "new". Stop the coordinators, and send
-SIGUSR1 to the agent, as the shipped unit does at a shutdown. 3 s later restore the backup as docs/operations.md says.
+SIGUSR1 to the agent, as the shipped unit does at a shutdown. 3 s later restore the backup as docs/recovery.md says.
 When the agent has exited, kill its VMs, as the shutdown does. Resume the session with allow_rollback.
-Expected: "the agent exits once every VM is saved [...] as during a restore from a backup" (docs/production.md), so the
+Expected: "the agent exits once every VM is saved [...] as during a restore from a backup" (docs/deploy.md), so the
 session has "new".
 With --control the coordinators are restarted with their data instead.
 """

@@ -2,7 +2,7 @@
 """A snapshot that was stored for an eviction before a restore must not end a later eviction with the same number.
 
 Steps: take a backup. Create a session, evict and resume it, and write "old". Evict it again, and kill the replicas
-before the snapshot is recorded. Restore the backup as docs/operations.md says, while the host can read only the marker.
+before the snapshot is recorded. Restore the backup as docs/recovery.md says, while the host can read only the marker.
 Resume with allow_rollback, which returns to the surviving VM, and write "new". Evict the session. Kill the agent and
 its VM, as a power loss does, and start the agent again with access to the store.
 Expected: "new" is lost, so the session has rollback_required and a plain resume gives 409.

@@ -2,7 +2,7 @@
 """A restore must keep an idle timeout that was set after the backup.
 
 Steps: create s1 with an idle timeout of 60 s, and take a backup. Set the timeout to one day, write, and evict s1, so
-that its newest snapshot follows the change. Restore the backup as docs/operations.md says.
+that its newest snapshot follows the change. Restore the backup as docs/recovery.md says.
 Expected: `idle_timeout_seconds` is 86400.
 With --control the backup is taken after the change.
 """

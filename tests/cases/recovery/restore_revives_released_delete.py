@@ -4,7 +4,7 @@
 Needs RELEASED_PROGRAM, the binary of 9804ebf.
 Steps: with the released binary, save two sessions with metadata and take a backup. Delete "gone", which gives 204, and
 wait until its objects are collected. Upgrade all nodes, and run the new release for 15 s, with several sweeps. Restore
-the backup as docs/operations.md says.
+the backup as docs/recovery.md says.
 Expected: "Deleted, with a 204: Deleted". The session has dead_reason "deleted" and no metadata.
 With --control the delete follows the upgrade.
 """

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """A host's shutdown during a restore from a backup must save its VMs.
 
-Steps: create a session, write "old", checkpoint it and write "new". Restore a backup as docs/operations.md says. While
+Steps: create a session, write "old", checkpoint it and write "new". Restore a backup as docs/recovery.md says. While
 the recovery waits for the old leases, send SIGUSR1 to the agent, as the shipped unit does at a shutdown. When the agent
 has exited, kill its VMs, as the shutdown does. Resume the session with allow_rollback on the other host.
-Expected: "the agent exits once every VM is saved" (docs/production.md), so the session has "new".
+Expected: "the agent exits once every VM is saved" (docs/deploy.md), so the session has "new".
 With --control the signal is sent after the recovery has ended.
 """
 

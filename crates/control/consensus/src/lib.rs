@@ -2,7 +2,7 @@
 //!
 //! Implement [`StateMachine`], start one [`Replica`] per member and serve its router. The members
 //! form a cluster by themselves, and a member that returns with an empty or rolled-back disk
-//! catches up before it votes. `docs/replication.md` describes the protocol and the files.
+//! catches up before it votes. `docs/architecture.md#replication` describes the protocol and the files.
 
 mod appends;
 mod applier;

@@ -1,7 +1,7 @@
 //! Stores VM captures in an object store, and restores them.
 //!
 //! A snapshot is one manifest and the immutable packs that it names, layered over an optional
-//! template. `docs/snapshot-format.md` specifies the format and the rules for callers.
+//! template. `docs/storage.md#format` specifies the format and the rules for callers.
 
 mod cache;
 mod collection;

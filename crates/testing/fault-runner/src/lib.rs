@@ -1,5 +1,5 @@
 //! Injects seeded faults into a local cluster of real processes under load, and checks the
-//! promises. `docs/fault-testing.md` lists the faults and the checks.
+//! promises. `docs/testing.md#faults-on-real-processes` lists the faults and the checks.
 //!
 //! A run is a series of rounds. In each, clients use new sessions while `injector` executes a
 //! `schedule` of faults and `losses` compares every reported loss with what was really done. Then

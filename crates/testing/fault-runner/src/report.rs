@@ -13,7 +13,7 @@ pub enum Failure {
     /// The cluster broke a promise.
     #[error("{rule}: {message}")]
     Violation {
-        /// The check's name in `docs/fault-testing.md`.
+        /// The check's name in `docs/testing.md#faults-on-real-processes`.
         rule: &'static str,
         /// The observed and the expected values.
         message: String,

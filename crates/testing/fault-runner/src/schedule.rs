@@ -18,7 +18,7 @@ const MAX_SHORT_DURATION: Duration = Duration::from_millis(1500);
 
 macro_rules! define_fault_kinds {
     ($($kind:ident = $name:literal,)*) => {
-        /// A kind of fault. `docs/fault-testing.md` describes each under its name.
+        /// A kind of fault. `docs/testing.md#faults-on-real-processes` describes each under its name.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum FaultKind {
             $(#[doc = $name] $kind,)*

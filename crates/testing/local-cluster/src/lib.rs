@@ -1,7 +1,7 @@
 //! Runs three coordinators, the hosts and the store as child processes on 127.0.0.1.
 //!
 //! `sandplane dev`, `demo`, `bench` and the integration tests all start their cluster here.
-//! `docs/cli.md` describes the directory layout.
+//! `docs/configuration.md` describes the directory layout.
 
 mod cluster;
 mod description;

@@ -4,7 +4,7 @@
 //! on `sandplane-runtime-sim`, and checks the five promises whenever a VM, the object store or the
 //! committed state changes. [`inject_faults`] applies a list of [`Fault`]s to it. [`swarm`] is the
 //! scenario in which the seed picks the configuration and the faults, and [`run_sweep`] runs many
-//! seeds on all cores. See `docs/simulation.md`.
+//! seeds on all cores. See `docs/testing.md#simulation`.
 
 mod archive_check;
 mod bucket_move;

@@ -1,4 +1,4 @@
-//! The stored format, as pure functions. `docs/snapshot-format.md` is its specification.
+//! The stored format, as pure functions. `docs/storage.md#format` is its specification.
 
 pub(crate) mod address;
 pub(crate) mod history;

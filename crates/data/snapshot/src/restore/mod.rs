@@ -1,6 +1,6 @@
 //! Lazy restore: the working set before the VM starts, and the other pages while it runs.
 //!
-//! `docs/restore.md` describes the phases and why each is safe.
+//! `docs/storage.md#restore` describes the phases and why each is safe.
 
 mod eager;
 mod extraction;

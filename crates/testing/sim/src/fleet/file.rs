@@ -285,7 +285,7 @@ impl Scenario {
 fn validate_expectations(table: &str, expectations: &BTreeMap<String, Bounds>) -> Validity {
     expectations.iter().try_for_each(|(name, &Bounds { min, max, known_min, known_max })| {
         let field = format!("{table}.{name}");
-        require(is_measurement(name), &field, "name a measurement of docs/scenarios.md")?;
+        require(is_measurement(name), &field, "name a measurement of docs/testing.md#scenarios")?;
         let is_below_min = known_min.is_none_or(|known_min| Some(known_min) < min);
         require(is_below_min, &field, "have a `min` above its `known_min`")?;
         let is_above_max = known_max.is_none_or(|known_max| max.is_some_and(|max| max < known_max));

@@ -3,7 +3,7 @@
 //! A run preloads every session as idle, warms up the active ones, and then runs the workload's load
 //! and timeline with the additions of the `[simulation]` table. It ends with the checks that every
 //! session settles and nothing leaks, and compares its measurements with the file's expectations.
-//! See `docs/scenarios.md`.
+//! See `docs/testing.md#scenarios`.
 
 mod built_in;
 mod environment;

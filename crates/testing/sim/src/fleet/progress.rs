@@ -12,7 +12,7 @@ use sandplane_vm::{Device, Geometry};
 use crate::monitor::{MonitorState, VmTruth};
 use crate::{Cluster, Node};
 
-/// A host gives one pack in this many to the upload that has waited longest (`docs/uploads.md`).
+/// A host gives one pack in this many to the upload that has waited longest (`docs/storage.md#upload`).
 const PACKS_PER_ROTATION: u64 = 16;
 /// Urgent uploads keep this many times `max_requests` packs in flight.
 const URGENT_WINDOW_FACTOR: u64 = 4;

@@ -5,7 +5,7 @@ use std::fmt;
 use sandplane_lifecycle::SessionId;
 use serde::Serialize;
 
-/// One of the five promises in `docs/guarantees.md`.
+/// One of the five promises in `docs/concepts.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Promise {
     /// Saved means stored and recorded.

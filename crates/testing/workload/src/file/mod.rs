@@ -1,4 +1,4 @@
-//! The workload file. `docs/workloads.md` is its manual.
+//! The workload file. `docs/testing.md#the-workload-file` is its manual.
 
 mod class;
 #[cfg(test)]
@@ -66,7 +66,7 @@ pub struct Workload {
     /// Actions at fixed times.
     #[serde(default)]
     pub timeline: Vec<TimelineEntry>,
-    /// Settings that only the simulator reads; see `docs/scenarios.md`.
+    /// Settings that only the simulator reads; see `docs/testing.md#scenarios`.
     #[serde(default)]
     pub simulation: IgnoredAny,
 }
