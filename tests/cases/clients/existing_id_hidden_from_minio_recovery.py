@@ -4,7 +4,7 @@
 Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespace.
 Steps: take a backup. Create the session "project__XLDIR__" without the check of its id, write, and evict it. Restore
 the backup, and resume with allow_rollback.
-Expected: the session exists and has its write (operations.md, Backup and restore).
+Expected: the session exists and has its write (runbook.md, Backup and restore).
 --control names the session "project__XLDIR".
 """
 

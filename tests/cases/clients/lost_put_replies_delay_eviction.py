@@ -4,7 +4,7 @@
 Steps: a proxy between the host and the store holds every PUT without a reply, as a gateway with a hung backend does,
 and relays all other requests. Evict a session of 64 KiB. After about 60 s, at the next PUT, end the fault: the PUTs
 that are held stay unanswered, and all later ones are relayed.
-Expected: the session is idle within 30 s of the end of the fault (guarantees.md, Settling bound), plus 5 s of margin.
+Expected: the session is idle within 30 s of the end of the fault (concepts.md, Settling bound), plus 5 s of margin.
 --control also leaves HEAD requests unanswered during the fault, as in a complete outage.
 --long ends the fault after about 140 s.
 """

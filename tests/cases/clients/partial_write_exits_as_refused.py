@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`session write` must exit with 3 if it fails after its first part (cli.md: exit codes).
+"""`session write` must exit with 3 if it fails after its first part (configuration.md: exit codes).
 
 Steps: its stdin is a loopback connection that delivers 65 MiB, and is reset once the first part is in the guest.
 Expected: exit code 3. With --control the connection is closed in order, and the exit code is 0.

@@ -2,7 +2,7 @@
 """Slow guest downloads through the leader must get 429 at the limit, and must not stop the other replicas.
 
 Steps: run the coordinators with an open-file limit of 1,024, which admits 128 forwarded guest requests
-(operations.md, Overload). Start downloads of 2 MiB through the leader, one after another, until 20 have failed or
+(runbook.md, Overload). Start downloads of 2 MiB through the leader, one after another, until 20 have failed or
 1,024 are open, and read each at 2 kB/s. Meanwhile call the leader's /readyz, and resume a session on each replica.
 Expected: each download gets 200 or 429, and /readyz and the resumes give 200.
 --control starts 100 downloads. --file-limit N scales the limit and the number of downloads.

@@ -3,7 +3,7 @@
 
 Steps: create and evict 400 sessions with 4,000 bytes of metadata, so that the replicated state has about 1.7 MB. Delay
 every IP packet between one follower and its peers by 100 ms in each direction, and lose none. Stop that follower, empty
-its data directory and start it, as replication.md says for a lost disk. Commit 5 commands a second meanwhile, without
+its data directory and start it, as architecture.md says for a lost disk. Commit 5 commands a second meanwhile, without
 which distant_replica_gets_no_heartbeats.py would apply too. Needs root and /dev/net/tun.
 Expected: the follower is ready within 60 s.
 With --control each session has 1 byte of metadata, and the state has 36 kB.

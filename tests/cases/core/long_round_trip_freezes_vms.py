@@ -4,7 +4,7 @@
 Steps: delay every IP packet between four hosts and the coordinators by 12.5 s in each direction, and lose none. Send a
 request to each host's guest twice a second for 240 s. Needs root and /dev/net/tun.
 Expected: every guest request succeeds.
-With --beyond-limit the round trip is 50 s, which guarantees.md does not cover, and VMs can freeze.
+With --beyond-limit the round trip is 50 s, which concepts.md does not cover, and VMs can freeze.
 """
 
 import sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restore must leave a failed host also while the leader is a replica that was replaced at a new address.
 
-Steps: replace replica 3 at a new port as operations.md describes. The hosts keep the old address, which step 3 allows
+Steps: replace replica 3 at a new port as runbook.md describes. The hosts keep the old address, which step 3 allows
 until their next restart. Restart leaders until the replacement leads. Evict a session, stall the disk of its last host,
 and resume it without naming a host. Needs root and a loop device.
 Expected: the resume succeeds on another host within 30 s.

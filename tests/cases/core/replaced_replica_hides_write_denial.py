@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host whose PUTs are denied must get no sessions, also while a replica that has a new address leads.
 
-Steps: replace replica 3 at a new port as operations.md describes; the hosts keep the old address. Restart leaders until
+Steps: replace replica 3 at a new port as runbook.md describes; the hosts keep the old address. Restart leaders until
 the replacement leads. Deny the PUTs of host-1, and evict its session. After 20 s, create six sessions.
 Expected: none is placed on host-1, and `fleet status` exits with 1.
 With --control the replacement has the old address.

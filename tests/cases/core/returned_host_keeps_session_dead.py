@@ -3,7 +3,7 @@
 
 Steps: write to a session that has no snapshot. Block its VM, and cut the host off until it is `lost`. End the
 partition, and wait for 20 s after the host is `ready`.
-Expected (guarantees.md: "When it returns, its sessions continue on their VMs"): the session is not `dead`. Without the
+Expected (concepts.md: "When it returns, its sessions continue on their VMs"): the session is not `dead`. Without the
 partition, or after a restart of the agent, a session with such a VM is `active`.
 Options: the VM is blocked with SIGSTOP; --full-disk uses a lazy Linux guest on a full host disk instead.
 --control restarts the agent after the partition.

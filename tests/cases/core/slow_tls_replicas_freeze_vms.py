@@ -5,7 +5,7 @@ Steps: with TLS and the default lease of 120 s, delay every IP packet between th
 and lose none. The hosts' links stay fast. Send a request to a guest twice a second for 150 s. Needs root, /dev/net/tun
 and `openssl`.
 Expected: every guest request succeeds.
-With --beyond-limit the round trip is 9.5 s, which guarantees.md does not cover, and the VM can freeze.
+With --beyond-limit the round trip is 9.5 s, which concepts.md does not cover, and the VM can freeze.
 """
 
 import itertools

@@ -5,7 +5,7 @@ Steps: host-1 has a disk of 10 GiB, so its cache keeps 4 GiB free. Create a sess
 it, and wait until the template is cached. Remove the template's packs from the store and report the damage, which pins
 the cached files. Another program takes space until 3 GiB are free. Restart the agent with SIGKILL, drain host-1, and
 read the disk on host-2. Needs root, and mkfs.xfs in PATH. No write of that disk fails.
-Expected: the session has its data (operations.md, Hosts: a restarted agent adopts its VMs; uploads.md, Rewrites).
+Expected: the session has its data (runbook.md, Hosts: a restarted agent adopts its VMs; storage.md, Rewrites).
 With --control the agent is not restarted.
 """
 

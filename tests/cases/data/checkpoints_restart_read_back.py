@@ -3,7 +3,7 @@
 
 Steps: write 32 MiB and checkpoint. Limit the store's download bandwidth to 4 MB/s, at which the read-back needs 9 s.
 Drain the host. Meanwhile a client writes 3 bytes and requests a checkpoint once a second. Wait 90 s.
-Expected: the host is drained (architecture.md: a drain always ends; guarantees.md: 30 s + pending_bytes / bandwidth).
+Expected: the host is drained (architecture.md: a drain always ends; concepts.md: 30 s + pending_bytes / bandwidth).
 With --control the client writes but requests no checkpoint. --evict sends `evict` instead of the drain.
 """
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A host whose reads from the store are corrupt must still be drained, as production.md advises for that alert.
+"""A host whose reads from the store are corrupt must still be drained, as deploy.md advises for that alert.
 
 Steps: write 8 MiB and checkpoint. From then on a proxy flips one bit, at a varying offset, in each ranged response
 from the store to this host. Its uploads are intact. Write elsewhere, drain the host, and wait 90 s.
-Expected: the host is drained, and the other host has all data. guarantees.md tolerates "corrupt reads (also
+Expected: the host is drained, and the other host has all data. concepts.md tolerates "corrupt reads (also
 persistent ones on a host)", and the VM holds every page.
 With --control no read is corrupt. --evict sends `evict` instead of the drain.
 """

@@ -5,7 +5,7 @@ Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespac
 Steps: write 6 MiB and evict. Invert 16 bytes near the end of MinIO's file of the largest pack, so that MinIO reports
 bit rot. Resume, write elsewhere, read the intact part, and evict. The snapshot is `incomplete`. Wait 30 s, or
 --wait SECONDS.
-Expected: the session is no longer `idle`, or it returns its data (uploads.md: "a coordinator verifies the snapshot").
+Expected: the session is no longer `idle`, or it returns its data (storage.md: "a coordinator verifies the snapshot").
 With --control the pack is not damaged.
 """
 

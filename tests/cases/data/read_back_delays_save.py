@@ -3,7 +3,7 @@
 
 Steps: write 160 MiB and checkpoint. Limit the store's download bandwidth to 2 MB/s, as in an eviction wave; uploads
 are not limited. Write "new" and evict. 45 s later, kill the host with its VM. Resume on the other host.
-Expected: the session reads "new". uploads.md says that a dirty VM is checkpointed 30 s after its
+Expected: the session reads "new". storage.md says that a dirty VM is checkpointed 30 s after its
 last request, and the upload took less than a second.
 With --control the bandwidth is not limited. With --no-evict the session is not evicted, and its checkpoint saves it.
 """

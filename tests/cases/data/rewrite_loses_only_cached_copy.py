@@ -5,7 +5,7 @@ Steps: host-1 has a disk of 10 GiB, so its cache keeps 4 GiB free. Create a sess
 until that is cached. Another program takes space until 8 MiB more than the reserve are free. Remove the template's
 packs from the store, report the damage, and drain host-1 with uploads of 10 MB/s. Read the disk on host-2.
 Needs root, and mkfs.xfs in PATH. No write of that disk fails.
-Expected: the session has its data (uploads.md, Rewrites). The disk has twenty times the space that the pages need.
+Expected: the session has its data (storage.md, Rewrites). The disk has twenty times the space that the pages need.
 With --small-disk the disk has 1 GiB, and the reserve is half of it. With --control the other program takes no space.
 """
 

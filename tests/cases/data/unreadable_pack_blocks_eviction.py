@@ -4,7 +4,7 @@
 Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespace.
 Steps: write 6 MiB and checkpoint. Invert 16 bytes in MinIO's file of the largest pack, so that MinIO's own checksum
 fails. Write elsewhere, and drain the host. Wait 90 s, and read on the other host.
-Expected: the session is idle and has all data, because its VM held every page (uploads.md, Read-back: "Damage causes
+Expected: the session is idle and has all data, because its VM held every page (storage.md, Read-back: "Damage causes
 a rewrite").
 With --control the pack is not damaged. --evict sends `evict` instead of the drain.
 """

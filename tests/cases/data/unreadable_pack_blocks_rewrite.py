@@ -4,7 +4,7 @@
 Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespace.
 Steps: write 6 MiB and evict. Invert 16 bytes near the end of MinIO's file of the largest pack. Resume on another host,
 read the intact part of the disk, write elsewhere, and drain the host. Wait 45 s (--wait SECONDS).
-Expected: the session is idle (architecture.md: a drain always ends; uploads.md, Rewrites: if the VM lacks some pages,
+Expected: the session is idle (architecture.md: a drain always ends; storage.md, Rewrites: if the VM lacks some pages,
 "an eviction ends").
 With --control the pack is not damaged. --evict sends `evict` instead of the drain. --checkpoint sends `evict`,
 returns to the session once its snapshot is not intact, writes, and expects a checkpoint to give 409,

@@ -3,7 +3,7 @@
 
 Steps: on an eager QEMU host with Btrfs, the guest writes and syncs a new file while the device, a thin-provisioned
 volume, is full for 4 s. Btrfs aborts, and uncached reads give EIO. Evict. Needs root.
-Expected: the session is idle or dead within 70 s (uploads.md: after three unreadable captures an eviction gives up).
+Expected: the session is idle or dead within 70 s (storage.md: after three unreadable captures an eviction gives up).
 With --ext4 an ext4 file system is shut down instead. With --lazy the host has the default restore mode.
 With --control the device does not fail.
 """

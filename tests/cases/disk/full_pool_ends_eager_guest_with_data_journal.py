@@ -3,8 +3,8 @@
 
 Steps: on an eager QEMU host with its own ext4 file system, mounted with data=journal, write and sync a new file of
 8 MiB in the guest while the device, a thin-provisioned volume, is full for 4 s. Evict, and read the file. Needs root.
-Expected: no rollback is required, and the file is intact, as on any other ext4 (qemu.md: QEMU repeats a failed write).
-With --control the file system has data=ordered, and the fault is the same.
+Expected: no rollback is required, and the file is intact, as on any other ext4 (sandboxes.md: QEMU repeats a failed
+write). With --control the file system has data=ordered, and the fault is the same.
 With --no-extents it has data=ordered and the block maps of ext3, and the device fails every write instead.
 """
 

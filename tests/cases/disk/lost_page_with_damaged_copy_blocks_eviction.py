@@ -4,7 +4,7 @@
 Steps: save a session with 32 MiB, resume it on a host without a cache, read its disk, and write to another page. Damage
 one page of one pack, and change that page in the VM's file. Evict the session. Put the pack back, and verify the
 session.
-Expected: the eviction ends (restore.md, Lost pages), and the repaired session has all of its data.
+Expected: the eviction ends (storage.md, Lost pages), and the repaired session has all of its data.
 With --control the VM's file is not changed.
 """
 

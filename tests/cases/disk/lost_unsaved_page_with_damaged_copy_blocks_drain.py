@@ -3,7 +3,7 @@
 
 Steps: save a session with 32 MiB, resume it on a host without a cache, and read its disk. Overwrite one page. Damage
 the older copy of that page in its pack, change the page in the VM's file, and verify the session. Drain the host.
-Expected: the session is `dead` with `vm_unsavable` within 60 s (architecture.md: a drain always ends; uploads.md: no
+Expected: the session is `dead` with `vm_unsavable` within 60 s (architecture.md: a drain always ends; storage.md: no
 rollback is offered to a corrupt snapshot). The store and the disk answer every request.
 With --control the session is not verified, so the eviction must find the damage.
 """

@@ -3,7 +3,7 @@
 
 Steps: write to a session on a host with its own ext4 file system. Delete the directory `cache`, as an operator who
 needs space would. Fill the file system, restart the agent, and drain the host.
-Expected (restore.md: a deleted cache costs only downloads; operations.md: a drain empties a host whose disk is full):
+Expected (storage.md: a deleted cache costs only downloads; runbook.md: a drain empties a host whose disk is full):
 the agent starts, and the session is saved with its write.
 With --control the cache directory is kept.
 """

@@ -3,7 +3,7 @@
 
 Steps: checkpoint a session, write 1 MiB, and make its last page a bad sector. Restart the agent and restore a
 backup, which evicts the VM. Drain the host. Needs root.
-Expected: the session is idle or dead within 60 s (uploads.md: after three such captures an eviction gives up).
+Expected: the session is idle or dead within 60 s (storage.md: after three such captures an eviction gives up).
 With --control no backup is restored.
 """
 

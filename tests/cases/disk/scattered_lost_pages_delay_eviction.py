@@ -5,7 +5,7 @@ Steps: save a session with 1,000 separate pages (--pages COUNT), and resume it o
 thin-provisioned volume. Read the pages, and write to memory. The volume is full for 1 s while the kernel writes the
 restored pages back, and the kernel drops them from its cache. Evict the session, and wait 90 s (--wait SECONDS).
 Needs root, and mkfs.xfs in PATH. With --overwrite the pages are changed in the VM's file instead.
-Expected: the session is idle within 30 s (guarantees.md, Settling bound), requires no rollback, and has its data.
+Expected: the session is idle within 30 s (concepts.md, Settling bound), requires no rollback, and has its data.
 With --control no page is lost.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: write to a session and checkpoint it twice. Kill the agent, put back the snapshot.json of the first checkpoint,
 as if its disk had refused the second, and change the page in the VM's file. Start the agent, and read the page.
-Expected: the read returns the second write (restore.md, Lost pages).
+Expected: the read returns the second write (storage.md, Lost pages).
 """
 
 import sys

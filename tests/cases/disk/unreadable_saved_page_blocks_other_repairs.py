@@ -4,7 +4,7 @@
 Steps: save a session with 32 MiB, resume it on a host without a cache, and read its disk. Damage one page of one pack.
 Change that page, and one of an intact pack, in the VM's file. Read the first page for 3 s, and then the second for 30
 s.
-Expected: the second read returns its data (restore.md, Lost pages: "Other accesses are unaffected").
+Expected: the second read returns its data (storage.md, Lost pages: "Other accesses are unaffected").
 With --control the first page is not read.
 """
 

@@ -5,7 +5,7 @@ Steps: on a host with its own ext4 file system, write to a saved session and evi
 blocked. Kill the agent once the snapshot is stored. The device fails its writes for 1 s while the kernel writes the
 VM's pages back, and the kernel drops them from its cache. Start the agent, and drain the host. Wait 60 s.
 Needs root. With --overwrite the page is changed in the VM's file instead, which does not.
-Expected: the session is idle and the host is drained (guarantees.md, Settling bound), and the session has the last
+Expected: the session is idle and the host is drained (concepts.md, Settling bound), and the session has the last
 write or requires a rollback.
 With --control the agent finds no snapshot.json, as if it had been killed before the snapshot was stored.
 """

@@ -3,7 +3,7 @@
 
 Steps: save 32 MiB, resume on a host with an ext4 file system, and read all of it. Write 1 MiB elsewhere, and make its
 last page a bad sector. Damage one saved page in its pack. Evict, and accept the rollback if one is offered. Needs root.
-Expected: the checkpointed 32 MiB are still readable (uploads.md: `dead` with `vm_unsavable` for a corrupt snapshot).
+Expected: the checkpointed 32 MiB are still readable (storage.md: `dead` with `vm_unsavable` for a corrupt snapshot).
 With --control the operator calls `verify` before the eviction.
 With --lost-page the unsaved page is the damaged one, and is changed in the VM's file instead of being a bad sector. The
 host's repair then reads the damage again and again. Expected: the session is not `idle` with an `intact` snapshot.

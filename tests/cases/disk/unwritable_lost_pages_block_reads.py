@@ -4,7 +4,7 @@
 Steps: save a session with 1 MiB of memory and 8 MiB on its disk, resume it, and read its disk. Zero the VM's disk file
 and make it immutable, so that each write fails. Read the disk in parts of 512 KiB, each with a timeout of 30 s. Needs
 root.
-Expected: each read returns its data or an error. restore.md, Lost pages, documents the wait as a limit.
+Expected: each read returns its data or an error. storage.md, Lost pages, documents the wait as a limit.
 With --control the file stays writable.
 """
 

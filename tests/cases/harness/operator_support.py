@@ -95,7 +95,7 @@ def install_binary(source):
 
 
 def create_ca(directory, name):
-    """Create NAME.pem and NAME.key with the commands of production.md. Needs `openssl` in PATH."""
+    """Create NAME.pem and NAME.key with the commands of deploy.md. Needs `openssl` in PATH."""
     _run_openssl(directory, name, "-days", "3650", "-subj", f"/CN={name}")
 
 

@@ -3,7 +3,7 @@
 
 Steps: start the replicas with --max-requests 16. Kill the VM of a saved session, delay each PUT by 60 s and accept the
 rollback. Send 30 more resumes of that session to one replica. Resume an active and an idle session there.
-Expected: both get 200 (operations.md, "Overload"; guarantees.md, "The store is down or slow").
+Expected: both get 200 (runbook.md, "Overload"; concepts.md, "The store is down or slow").
 With --control the 30 resumes wait for the rollback's restore instead, because its host is paused.
 """
 

@@ -3,7 +3,7 @@
 
 The command stands for "install updates, then reboot": it takes 6 s, and then the host's agent and VMs are killed and
 the agent is started again. Each variant starts the same command line twice, in the same directory, 3 s apart:
-  repeated     The first roll gets SIGTERM while its command runs; the command line is repeated, as operations.md says.
+  repeated     The first roll gets SIGTERM while its command runs; the command line is repeated, as runbook.md says.
   concurrent   The first roll is still running, as after a lost SSH connection or with two operators.
 As soon as the host is `ready` again, a session is resumed on it and written. --control runs the roll only once.
 Expected: the session keeps that write. The second roll may refuse to start, and the first may stop its command.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Deleting the hosts' caches must cost only downloads (restore.md, "Cache").
+"""Deleting the hosts' caches must cost only downloads (storage.md, "Cache").
 
 Steps: take a backup, and move the bucket with all hosts. Empty each host's cache directory while its agent runs, and
 then save "new" through each host. Restore the backup with the former bucket on every node, and then with the right one.

@@ -6,7 +6,8 @@ to `dev`, as a closed terminal does. Then make one start fail, and start `dev` n
   store      `dev` uses an external store, which is not running yet at the first attempt. `dev` exits with 1.
   interrupt  `dev` gets SIGINT while its nodes start. `dev` exits with 0.
 --control leaves the failed start out.
-Expected: both sessions return their last acknowledged write without a rollback (cli.md, "If `dev` itself is killed").
+Expected: both sessions return their last acknowledged write without a rollback (configuration.md, "If `dev` itself is
+killed").
 """
 
 import signal

@@ -3,7 +3,7 @@
 
 Steps: take a backup with RELEASED_PROGRAM, and upgrade. Stop host-3, and lose the bucket and the replicas. Restore the
 backup into an empty bucket with --abandon-timeline, save a session, and take a second backup. Lose the replicas,
-start all hosts as operations.md says, and restore the second backup with the same bucket.
+start all hosts as recovery.md says, and restore the second backup with the same bucket.
 Expected: the recovery ends, and the session has its write.
 With --control host-3 starts 5 s before the replicas are lost. --move replaces the upgrade with a bucket move.
 """

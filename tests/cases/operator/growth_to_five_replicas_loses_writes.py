@@ -2,7 +2,7 @@
 """A growth to five replicas under capacity pressure must lose no write, and must not interrupt a VM in use.
 
 Steps: three clients create and write sessions on hosts with nine slots, and one guest gets a request every 100 ms.
-Follow operations.md, "Growing to five replicas": undo it after two restarts, and then complete it. Three times, kill
+Follow runbook.md, "Growing to five replicas": undo it after two restarts, and then complete it. Three times, kill
 the leader and another replica, and erase the leader's disk. Read every session.
 Expected: creates succeed while two replicas are down, no guest request is refused, and every write is read.
 """

@@ -4,7 +4,7 @@
 Steps: save "old" in a session, and take a backup. Move the bucket unsealed, and overlook host-2 and host-3, which are
 `store_unreachable` and get no VM. Save "new" through host-1. Restore the backup with the replicas' settings of its
 time, that is, with the former bucket. If the recovery ends, accept the rollback, and read. Then correct the settings
-of all nodes and restore again, as operations.md says, and read.
+of all nodes and restore again, as recovery.md says, and read.
 Expected: no read lacks "new", which was saved (P1).
 With --control only host-3 is overlooked.
 """

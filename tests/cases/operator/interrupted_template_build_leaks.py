@@ -3,7 +3,7 @@
 
 Steps: with --sweep-interval 1s, send SIGTERM to `template build` once it has stored a pack. Build the same name again,
 and wait for up to 30 sweep intervals. --control leaves the interrupted build out.
-Expected: the store keeps only the objects of the registered upload (cli.md, --sweep-interval).
+Expected: the store keeps only the objects of the registered upload (configuration.md, --sweep-interval).
 """
 
 import json

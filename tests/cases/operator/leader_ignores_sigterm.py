@@ -5,7 +5,7 @@ Steps: on idle clusters without faults, send SIGTERM to the leader, wait for its
 /readyz, as the rolling upgrade does. The fault is a race that about one restart in a thousand meets, so four
 clusters repeat this for up to 140 s. --control restarts a follower instead. COORDINATOR_FLAGS adds flags, such as
 --log.
-Expected: every process exits with 0 within 20 s (cli.md, "Nodes").
+Expected: every process exits with 0 within 20 s (configuration.md, "Nodes").
 """
 
 import os

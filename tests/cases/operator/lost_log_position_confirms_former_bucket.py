@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A host that has saved to the new bucket must keep a restore from confirming the former one (operations.md).
+"""A host that has saved to the new bucket must keep a restore from confirming the former one (recovery.md).
 
 Steps: take a backup, and move the bucket. Delete `log-position` while the only agent runs, and then save "new" through
 that agent. Restore the backup with the former bucket on every node, and then with the right one.

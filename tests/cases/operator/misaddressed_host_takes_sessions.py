@@ -2,7 +2,7 @@
 """A host on which no guest request can succeed must not stay healthy and receive new sessions.
 
 Steps: run two hosts. Then, with
-  --token (default)  do steps 1 and 2 of the node token's rotation, and give host-2 no new file, as security.md
+  --token (default)  do steps 1 and 2 of the node token's rotation, and give host-2 no new file, as deploy.md
                      prescribes for a revocation, or as happens to a host that misses a reload;
   --url              restart host-2 with the --advertise-url of host-1, as in a copied host.toml.
 Wait 30 s, create 6 sessions, and read each through a coordinator and through its binding.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One replica that belongs to no cluster of the hosts must not stop the agents while the other two have a quorum.
 
-Steps: replace replica 1 as operations.md describes, with the same --id and an empty --data-dir, but with only its own
+Steps: replace replica 1 as runbook.md describes, with the same --id and an empty --data-dir, but with only its own
 URL in --coordinators. It initializes a cluster of its own. Restart each agent that exits, as the unit does, for 20 s.
 --lease-duration is 6 s. --control gives the replacement the full list.
 Expected: no agent exits, and all sessions stay `active` on replica 2.

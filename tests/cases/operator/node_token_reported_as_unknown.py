@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A valid token on another role's API route must get 403, as security.md says, and not the 401 of an unknown token.
+"""A valid token on another role's API route must get 403, as deploy.md says, and not the 401 of an unknown token.
 
 Steps: send GET /v1/hosts with the node token and with a host's token.
 Expected: 403 for both. --control sends the client token and the metrics token.

@@ -3,7 +3,7 @@
 
 Steps: roll three hosts on one machine with a command that restarts the host's agent in the background (`nohup ... &`,
 all three standard streams redirected) and exits. After the command of host-1 has ended, while host-2 is draining,
-interrupt the roll with SIGINT. Repeat the command line, as operations.md says.
+interrupt the roll with SIGINT. Repeat the command line, as runbook.md says.
 Expected: the repeated roll exits with 0, and every host is `ready`.
 With --control the roll is not interrupted.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`fleet roll` must wait until a restarted agent sends heartbeats (operations.md, "Rolling the fleet").
+"""`fleet roll` must wait until a restarted agent sends heartbeats (runbook.md, "Rolling the fleet").
 
 Steps: roll three hosts with a command that restarts the agent. Each new agent reaches the replicas through a proxy that
 passes its registration and closes its streams, so none gets a lease. That stands for any update after which an agent

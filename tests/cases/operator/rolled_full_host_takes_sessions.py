@@ -4,7 +4,7 @@
 Steps: create a session from a template on host-1, and fill that host's disk until it reports `disk_full`. Run
 `fleet roll --only host-1`, whose command restarts the agent. Read the session as soon as the roll has ended.
 Needs root.
-Expected: the read returns the data (operations.md, "The disk is full": restores fail and move to other hosts).
+Expected: the read returns the data (runbook.md, "The disk is full": restores fail and move to other hosts).
 With --control the read follows 4 s later.
 """
 

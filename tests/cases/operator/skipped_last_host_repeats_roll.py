@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Skipping the last unfinished host of a roll must end the roll, not start another.
 
-Steps: roll three hosts with a command that fails on host-3. As operations.md says ("To skip a host, set its `step` to
+Steps: roll three hosts with a command that fails on host-3. As runbook.md says ("To skip a host, set its `step` to
 `done` in the state file"), mark host-3 as done, and repeat the command line.
 Expected: the repeat runs the command on no host that the roll has finished or skipped.
 With --control the command fails on host-2, and that host is skipped, so one host is left.

@@ -3,7 +3,7 @@
 
 Steps: append a file with `security.capability` and `user.origin` to the Debian archive, in the PAX format that `docker
 export` writes. Build a template from it, and read the attributes in a sandbox.
-Expected (qemu.md, "copies the root file system"): the guest's file has both attributes.
+Expected (sandboxes.md, "copies the root file system"): the guest's file has both attributes.
 With --control the template is built from a directory into which the same archive was unpacked.
 """
 

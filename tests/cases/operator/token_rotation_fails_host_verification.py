@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A healthy host must pass its verification after a rotation of the node token (api.md, Hosts; security.md, Rotation).
+"""A healthy host must pass its verification after a rotation of the node token (api.md, Hosts; deploy.md, Rotation).
 
 Steps: rotate the node token twice, with 8 s between the steps, and reload every node after each step. After step 3,
 verify the host repeatedly for 8 s.

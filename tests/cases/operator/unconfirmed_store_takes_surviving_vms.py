@@ -5,7 +5,7 @@ Steps: take a backup, and move the bucket with all hosts, without a seal. Write 
 and create a second one.
 Kill the replicas and the agents, which keeps the VMs. Restore the backup with the configuration of its time, so
 every node has the former bucket. Start the agents 15 s later. They know of the move, and a resume gets 503.
-Restore the backup again with the right bucket, as operations.md says.
+Restore the backup again with the right bucket, as recovery.md says.
 Expected: both sessions continue with their writes.
 With --control the agents start before the first restore. --pause pauses them instead of killing them.
 With --replicas-only the hosts keep the right bucket. --checkpoint saves both sessions in the new bucket first.

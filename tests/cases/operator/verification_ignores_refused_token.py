@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host that refuses the current token must fail its verification (api.md, POST /v1/hosts/{id}/verify).
 
-Steps: rotate the node token (security.md), and give host-1 no new file. Step 1 reaches all replicas. Step 2 reaches the
+Steps: rotate the node token (deploy.md), and give host-1 no new file. Step 1 reaches all replicas. Step 2 reaches the
 leader and one follower. Verify host-1 through each of those two, and roll it.
 Expected: both report a problem. With --control step 2 reaches the third replica too.
 """

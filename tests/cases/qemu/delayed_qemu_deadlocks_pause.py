@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pause must finish although QEMU's main thread is briefly descheduled (qemu.md).
+"""A pause must finish although QEMU's main thread is briefly descheduled (sandboxes.md).
 
 Steps: strace delays each return of `ppoll` in QEMU's main thread by 30 ms, as a busy host's scheduler can. Pause the
 sandbox, and end the delays after 5 s.

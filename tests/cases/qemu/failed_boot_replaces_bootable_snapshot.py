@@ -3,8 +3,8 @@
 
 Steps: write a file, start a process, and checkpoint. As root, overwrite the file system's superblock and reboot. Once
 reboot_count has risen, call pause. Then resume, accept every rollback that is offered, and read the file.
-Expected (qemu.md, "Three boots in a row end before the guest's init answers, for example because the file system is
-destroyed"): the VM exits, and a rollback returns the checkpoint. An idle session has a snapshot that can run.
+Expected (sandboxes.md, "Three boots in a row end before the guest's init answers, for example because the file system
+is destroyed"): the VM exits, and a rollback returns the checkpoint. An idle session has a snapshot that can run.
 Options: --control omits the pause, so that the boots fail before any capture.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: start a process that waits for a line on a FIFO, and then draws bytes from the kernel. Fork the sandbox twice,
 and kill it. Write the line in each fork.
-Expected (catalog.md: "Its kernel is reseeded ... before its first request"): the process answers in each fork, with
+Expected (sandboxes.md: "Its kernel is reseeded ... before its first request"): the process answers in each fork, with
 other bytes.
 """
 

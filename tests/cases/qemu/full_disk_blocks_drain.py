@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A drain must empty a QEMU host whose disk is full (operations.md: "Evictions need no space").
+"""A drain must empty a QEMU host whose disk is full (runbook.md: "Evictions need no space").
 
 Steps: run one sandbox on a host whose data directory is a tmpfs. Write a marker to the guest's disk and 32 MiB to its
 memory. Fill the host's file system with another file, drain the host and wait for 45 s. Then free the space, and read

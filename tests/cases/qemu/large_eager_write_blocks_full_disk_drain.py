@@ -3,7 +3,7 @@
 
 Steps: run a sandbox with 128 MiB of memory on a host with eager restores, whose data directory is a tmpfs. Write
 144 MiB to the guest's disk. Make the host's file system full, drain the host and wait for 25 s. Then add space.
-Expected: the host is drained while its disk is still full (operations.md: "Evictions need no space").
+Expected: the host is drained while its disk is still full (runbook.md: "Evictions need no space").
 With --control the guest writes 16 MiB.
 """
 

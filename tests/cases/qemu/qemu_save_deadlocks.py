@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A checkpoint of a healthy QEMU guest must finish, and the guest must answer afterwards (qemu.md).
+"""A checkpoint of a healthy QEMU guest must finish, and the guest must answer afterwards (sandboxes.md).
 
 Steps: on a cluster that shares three cores, four guests each write a file and are checkpointed, repeatedly for 120 s.
 After a checkpoint that takes over 20 s, stop that load, and try a command and an eviction of that session.

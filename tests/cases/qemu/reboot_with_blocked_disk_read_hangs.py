@@ -4,7 +4,7 @@
 Steps: write a file of random data with O_DIRECT and evict. Flip one bit of that data in the store, and resume on the
 other host. Read the file in the background, which blocks on the corrupt disk page. Write and sync another file. Reboot
 the guest. Read the other file for up to 45 s, then evict and wait for 45 s. No memory page is damaged.
-Expected (qemu.md: a guest "boots again from its disk", "A blocked disk request delays a stop by 1 s"): the guest
+Expected (sandboxes.md: a guest "boots again from its disk", "A blocked disk request delays a stop by 1 s"): the guest
 answers again, and the session becomes idle or dead.
 Options: --control does not reboot.
 """

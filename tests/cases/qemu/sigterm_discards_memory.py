@@ -4,7 +4,7 @@
 Steps: start a process in a sandbox, write a file without syncing it, and checkpoint. Send SIGTERM, the default of
 `kill` and the first signal of earlyoom, to the sandbox's QEMU. Evict and resume the session, and accept a rollback if
 one is required.
-Expected (qemu.md, "QEMU crashes or is killed"): the VM exits and the session needs a rollback, or the guest is
+Expected (sandboxes.md, "QEMU crashes or is killed"): the VM exits and the session needs a rollback, or the guest is
 unaffected. In both cases the resumed guest has the process and the files that the checkpoint saved.
 Options: --control sends SIGKILL instead.
 """

@@ -4,7 +4,7 @@
 Steps: put the data directory of host-1 on a loop device. Run a busy loop and a periodic disk write in a sandbox, and
 checkpoint. Stall that file system with fsfreeze, and partition host-1 from the coordinators. When its lease has
 expired, accept a rollback, which starts the session on host-2. Then measure the processor time of the old QEMU for 5 s.
-Expected (qemu.md: "The supervisor stops QEMU at the deadline"): the old QEMU executes nothing.
+Expected (sandboxes.md: "The supervisor stops QEMU at the deadline"): the old QEMU executes nothing.
 Options: --control does not stall the disk. Needs mkfs.ext4 and fsfreeze.
 """
 

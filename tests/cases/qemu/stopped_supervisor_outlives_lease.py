@@ -4,7 +4,7 @@
 Steps: on a host with eager restores, run a busy loop in a sandbox, and checkpoint. Stop the VM's supervisor with
 SIGSTOP, and partition its host from the coordinators. When the lease has expired, accept a rollback, which starts the
 session on the other host. Then measure the processor time of the old QEMU for 5 s.
-Expected (qemu.md: "The supervisor stops QEMU at the deadline"): the old QEMU executes nothing.
+Expected (sandboxes.md: "The supervisor stops QEMU at the deadline"): the old QEMU executes nothing.
 With --control the supervisor is not stopped.
 """
 

@@ -4,7 +4,7 @@
 Steps: checkpoint a sandbox. As root, run `rtcwake -m mem -s 20` followed by a busy loop. Cut its host off from the
 coordinators until the session is `unreachable`, and accept the rollback, which starts it on the other host. After the
 alarm, measure the CPU time of the old QEMU for 5 s.
-Expected (qemu.md, Lease): the old QEMU is stopped, and uses less than 0.5 s.
+Expected (sandboxes.md, Lease): the old QEMU is stopped, and uses less than 0.5 s.
 Options: --control runs `sleep 20` instead of rtcwake.
 """
 

@@ -3,7 +3,7 @@
 
 Steps: pause a sandbox of `base`, the SDKs' default. Build `base` again with one more file. Create a sandbox, and
 connect to the paused one.
-Expected (catalog.md: "a rebuild changes only new sessions"): only the new sandbox has the file.
+Expected (sandboxes.md: "a rebuild changes only new sessions"): only the new sandbox has the file.
 With --control the second template has another name.
 """
 

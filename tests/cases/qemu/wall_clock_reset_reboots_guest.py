@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A step of a host's wall clock must not reboot its guests (guarantees.md, Fault model: "Steps in either direction").
+"""A step of a host's wall clock must not reboot its guests (concepts.md, Fault model: "Steps in either direction").
 
 Steps: start a process in a sandbox, write a file in /dev/shm, and checkpoint. Set the wall clock of its host
 to 1970-01-01, where it keeps running. Run one command, and wait for 50 s, in which the host captures the guest for a

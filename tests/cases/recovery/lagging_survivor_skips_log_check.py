@@ -2,7 +2,7 @@
 """After two replicas lose their disks, the archive of the lost commands must stop a stale resume.
 
 Steps: save "old" in s1. Cut replica 3 off briefly, so that it lags. Resume s1 on host-1, write "new", checkpoint it.
-Replicas 1 and 2 lose their disks, and host-1 goes down with them. Both replicas start empty, as replication.md says
+Replicas 1 and 2 lose their disks, and host-1 goes down with them. Both replicas start empty, as architecture.md says
 or as their supervisor does, and the partition ends. Read s1 without allow_rollback. Confirm the loss of host-1,
 and accept the rollback.
 Expected: the first read is refused or returns "new", and the last returns "new".

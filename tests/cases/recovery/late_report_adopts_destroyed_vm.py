@@ -5,7 +5,7 @@ Steps: write to s1 and restore a backup. From just before the adoption phase, ho
 for 1.5 s, so that it hedges its report, and those to two replicas until the VM has been adopted, saved and destroyed.
 Wait for 35 s without a fault. Resume s1 with allow_rollback and read it, and drain the host.
 The archived log is deleted before the restore, which therefore searches the store.
-Expected: s1 is `idle` (guarantees.md: settling bound; architecture.md: no message needs to arrive once or in order),
+Expected: s1 is `idle` (concepts.md: settling bound; architecture.md: no message needs to arrive once or in order),
 the resume and the read succeed, and the drain ends.
 With --control all three links are released together.
 """

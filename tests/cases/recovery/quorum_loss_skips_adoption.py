@@ -2,7 +2,7 @@
 """A network outage during a restore's last step must not admit clients before the hosts have reported their VMs.
 
 Steps: on each of 4 hosts, checkpoint a session with `old` and write `new`. Restore a backup. When the leader logs the
-last phase, drop all packets between nodes for 7 s, longer than --suspect-timeout. Follow operations.md: wait for
+last phase, drop all packets between nodes for 7 s, longer than --suspect-timeout. Follow recovery.md: wait for
 /readyz, check that every host is `ready`, and resume each session without a rollback. Needs root and /dev/net/tun.
 Expected: every session has `new`.
 With --control no packet is dropped. With --import the archived log is deleted before each restore, the outage begins

@@ -3,7 +3,7 @@
 
 Needs RELEASED_PROGRAM, the binary of 9804ebf.
 Steps: with the released binary, save the session "early" and take a backup. Delete "early", wait until its objects are
-collected, and save the session "late". Upgrade all nodes. Restore the backup as operations.md says.
+collected, and save the session "late". Upgrade all nodes. Restore the backup as recovery.md says.
 Expected: the recovery ends, and "late" has its data ("Its age matters little").
 With --control "early" is not deleted.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restore must end once most hosts that hold a lease have confirmed the store (docs/runbook.md).
+"""A restore must end once most hosts that hold a lease have confirmed the store (docs/recovery.md).
 
 Steps: run 19 hosts. Cut the 8 whose ids sort first off from the store, and restore a backup.
 The archived log is deleted before the restore, which therefore searches the store.

@@ -5,7 +5,7 @@ Needs RELEASED_PROGRAM, the binary of 9804ebf or 0dd6cdd.
 Steps: with that binary, build the template `early` and take the backup of the upgrade's step 1. Build `late`, and
 create an idle and an unsaved session of each template. Follow steps 2 and 3 (with --roll also 4), and restore the
 backup. With --no-upgrade the restore is the first start of the present binary.
-Expected: each session has its data and names its template (docs/runbook.md, "Created").
+Expected: each session has its data and names its template (docs/recovery.md, "Created").
 The hosts have --eager-restore, except with --control.
 """
 

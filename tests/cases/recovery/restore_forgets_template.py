@@ -2,9 +2,9 @@
 """A restore must keep a template that was built after its backup.
 
 Steps: take a backup and build the template "base", as steps 1 and 5 of the changelog's upgrade do. Restore the backup
-as docs/runbook.md says. Create a session from "base", and build another image under that name.
-Expected: the create gives 201, and the session keeps the first image (catalog.md: a rebuild changes only new sessions).
-With --control the backup follows the build.
+as docs/recovery.md says. Create a session from "base", and build another image under that name.
+Expected: the create gives 201, and the session keeps the first image (sandboxes.md: a rebuild changes only new
+sessions). With --control the backup follows the build.
 """
 
 import sys

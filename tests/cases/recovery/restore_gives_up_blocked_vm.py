@@ -3,7 +3,7 @@
 
 Steps: checkpoint `old`, write `new`, and take a backup. Pause the VM's process. Restart the agents, restore
 the backup, and check that every host is `ready`. Resume with `allow_rollback`, and continue the VM 5 s later.
-Expected (operations.md: a restore recovers "every write that reached the store or a surviving VM"): the resume waits or
+Expected (recovery.md: a restore recovers "every write that reached the store or a surviving VM"): the resume waits or
 is refused, and the session then has `new`.
 Options: --full-disk uses a lazy Linux guest that is blocked on a full host disk, and frees the space instead.
 --control ends the fault before the restore.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A restore must not lower Sandplane-Eviction-Count (operations.md: counters jump above all earlier values).
+"""A restore must not lower Sandplane-Eviction-Count (recovery.md: counters jump above all earlier values).
 
 Steps: take a backup. Evict and resume a session three times. Restore the backup, and evict the
 session. Send a late duplicate of the last resume from before the restore, which has Sandplane-Eviction-Count: 3.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a restore, an old snapshot must not count as a later eviction's final one (guarantees.md P5).
+"""After a restore, an old snapshot must not count as a later eviction's final one (concepts.md P5).
 
 Steps: checkpoint a session and take a backup. Evict the session twice, and resume it each time before the eviction
 ends; the second snapshot is stored by then. Write 16 MiB. Limit the store's upload bandwidth, restore the backup, and

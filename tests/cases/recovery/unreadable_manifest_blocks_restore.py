@@ -5,7 +5,7 @@ Needs MinIO (MINIO_PROGRAM, or `minio` in PATH), and root for a network namespac
 Steps: save s1 and s2, and take a backup. Invert 16 bytes of s1's manifest in MinIO's file, so that MinIO's own
 checksum fails and it cuts each response. Restore the backup, and wait 100 s.
 The archived log is deleted before the restore, which therefore searches the store.
-Expected: the recovery ends, and s2 resumes. operations.md says that a session whose newest manifest is unreadable
+Expected: the recovery ends, and s2 resumes. recovery.md says that a session whose newest manifest is unreadable
 is `dead`. Once the manifest is repaired, s1 resumes with its data.
 With --control the manifest is not damaged.
 """

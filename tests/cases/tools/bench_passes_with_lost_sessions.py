@@ -5,7 +5,7 @@ Steps: run `bench` with 20 idle sessions, the default `client.audit_share`, and 
 returns, remove the stored objects of every session but the first. Their resumes are refused, and the sessions are
 `dead` with `snapshot_corrupt`. Then run `check` on the history.
 --control sets `client.audit_share` to 1, with which the same loss is reported.
-Expected: both exit with 1 (workloads.md: "Every request is recorded and checked against the promises as it completes";
+Expected: both exit with 1 (testing.md: "Every request is recorded and checked against the promises as it completes";
 "The exit code is 1 if an answer is wrong, a promise is broken or the run fails"; rule `snapshot_corrupt`).
 """
 

@@ -3,8 +3,8 @@
 
 Steps: run random operations while all three coordinators are paused from the start, so that no request is answered.
 --control pauses no coordinator.
-Expected: `bench` verifies an answer or fails, as `chaos` does with `nothing_verified` (cli.md: it "verifies every
-answer"; workloads.md: "Every session is audited at the end", and the exit code is 1 if "the run fails").
+Expected: `bench` verifies an answer or fails, as `chaos` does with `nothing_verified` (configuration.md: it "verifies
+every answer"; testing.md: "Every session is audited at the end", and the exit code is 1 if "the run fails").
 """
 
 import json

@@ -4,7 +4,7 @@
 Steps: run a scenario in which one host is partitioned without `duration` ("the fault never heals"). After
 `host_lost_timeout` its sessions are idle with `rollback_required`, as documented.
 --control uses `power_loss` without `duration`.
-Expected: the run passes, or the file is refused (scenarios.md: the settling limit adds "`host_lost_timeout` if a host
+Expected: the run passes, or the file is refused (testing.md: the settling limit adds "`host_lost_timeout` if a host
 never returns"; "The simulator injects every fault kind of the timeline").
 """
 
