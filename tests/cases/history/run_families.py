@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Check families of forks against docs/recovery.md and docs/sandboxes.md#forks-and-named-snapshots while faults occur. See README.md."""
+"""Check families of forks against docs/recovery.md and docs/sandboxes.md while faults occur. See README.md."""
 
 import argparse
 import os
