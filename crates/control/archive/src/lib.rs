@@ -4,7 +4,7 @@
 //! has its predecessor's hash. Each also names the two newest *bases*, which are copies of the whole
 //! state. So the last segment leads to everything that a replay needs.
 //!
-//! Every operation retries a few times and then fails. `docs/architecture.md#replication` describes the protocol.
+//! Every operation retries a few times and then fails. `docs/architecture.md#the-archived-log` describes the protocol.
 
 mod base;
 mod hidden;

@@ -20,7 +20,7 @@ const MAX_HOST_COUNT: i64 = 100_000;
 const MAX_CLIENT_COUNT: i64 = 65_536;
 
 #[derive(Args)]
-#[command(after_help = "The cluster must have no real host. docs/deploy.md#sizing has an example.")]
+#[command(after_help = "The cluster must have no real host. docs/configuration.md has an example.")]
 pub(crate) struct LoadArguments {
     #[command(subcommand)]
     command: LoadCommand,

@@ -1,7 +1,7 @@
 //! The host's I/O scheduler: urgent work never waits behind bulk work.
 //!
 //! Each resource has a limit that bulk work cannot exceed, and the rest is left to the urgent
-//! classes. `docs/storage.md#restore` lists the limits. An operation acquires a slot of the bulk window,
+//! classes. `journal/storage-design.md` lists the limits. An operation acquires a slot of the bulk window,
 //! then memory, and then the disk, a core or its VM's install queue, and never in another order.
 
 mod budget;

@@ -1,6 +1,6 @@
 //! The contract tests of the other drivers, unchanged, on the windows of a real guest.
 //!
-//! `docs/sandboxes.md` lists the ones that are left out, and why.
+//! `journal/qemu-design.md` lists the ones that are left out, and why.
 
 /// Lets the tests of a shared module be run by name.
 macro_rules! test_both_drivers {
