@@ -39,7 +39,7 @@ groups:
         labels:
           severity: page
         annotations:
-          summary: "The recovery from a backup has not ended, and session requests get 503"
+          summary: "The recovery has not ended, and session requests get 503"
           runbook: docs/runbook.md#sandplanerecoveryslow
       - alert: SandplaneReplicaStoreErrors
         expr: sandplane_replica_store_is_failing > 0
@@ -73,6 +73,14 @@ groups:
         annotations:
           summary: "{{ $value }} hosts are suspect, expired or lost"
           runbook: docs/runbook.md#sandplanehostssilent
+      - alert: SandplaneZoneSilent
+        expr: max(sandplane_silent_zones) > 0
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: "No host of a zone sends heartbeats, and its sessions wait"
+          runbook: docs/runbook.md#sandplanezonesilent
       - alert: SandplaneSessionsUnreachable
         expr: max(sandplane_sessions{state="unreachable"}) > 0
         for: 1m
@@ -104,6 +112,14 @@ groups:
         annotations:
           summary: "The 99th percentile of cold resumes is above 5 s"
           runbook: docs/runbook.md#sandplaneresumesslow
+      - alert: SandplaneSavesOverdue
+        expr: sum(sandplane_host_overdue_vms) > 0
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} VMs miss their max_unsaved_age"
+          runbook: docs/runbook.md#sandplanesavesoverdue
       - alert: SandplaneUnsavedWorkOld
         expr: sandplane_host_unsaved_age_seconds > 3600
         for: 5m

@@ -28,6 +28,10 @@ pub(crate) struct OutputFormat {
 }
 
 impl OutputFormat {
+    pub(crate) fn is_json(self) -> bool {
+        self.json
+    }
+
     /// Prints `value` as one line of JSON, or else `text`.
     pub(crate) fn print_result(
         self,

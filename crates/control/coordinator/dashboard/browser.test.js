@@ -23,10 +23,14 @@ async function openDashboard(context) {
   const runCli = (/** @type {string} */ command, input = Buffer.alloc(0)) =>
     execFileSync(program, command.split(" "), { ...options, input });
   const browser = await chromium.launch({ executablePath });
-  const dev = spawn(program, ["dev", "--data-dir", directory, "--port", "0", "--hosts", "2"], {
-    env: { SANDPLANE_EVICT_ON_DRAIN: "true" },
-    stdio: "ignore",
-  });
+  const dev = spawn(
+    program,
+    ["dev", "--data-dir", directory, "--port", "0", "--hosts", "2", "--zones", "2"],
+    {
+      env: { SANDPLANE_EVICT_ON_DRAIN: "true" },
+      stdio: "ignore",
+    },
+  );
   const exit = once(dev, "exit");
   /** @type {Error[]} */
   const scriptErrors = [];
@@ -79,7 +83,11 @@ test("an operator watches a drain and reads a session's history", async (context
   await waitForText("#sessions .active b", /^1$/);
   await waitForText("#replicas", "leader");
 
-  await page.click(`[data-host="${host}"]`);
+  await page.fill("#host-search", "no-such-host");
+  await waitForText("#host-matches", "0 of 2");
+  await page.fill("#host-search", ` ${host.toUpperCase()}`);
+  await waitForText("#host-details", `${host} in zone-`);
+  await waitForText("#saves-note", `The oldest write is on ${host}`);
   await page.click("#drain");
   await waitForText("#uploads tr:has(progress)", "s1");
   runCli("fleet throttle --upload-bandwidth unlimited");
@@ -88,10 +96,17 @@ test("an operator watches a drain and reads a session's history", async (context
   await waitForText("#legend", "2 ready");
   runCli("session resume s1");
   await waitForText("#resumes .count b", /^1$/);
+  await waitForText("#sources", /[1-9]\d*%/);
+  await waitForText("#uploads-note", "None in flight.");
+  runCli("session migrate s1");
+  await waitForText("#saves .migrated b", /^1$/);
+  runCli("tenant set-quotas default --max-sessions 1");
+  await waitForText("#tenants .problem", "1 of 1");
 
   assert.throws(() => runCli("session evict s1 --epoch 1"));
   await submitInput("#session-id", "s1");
   await waitForText("#history", "drain");
+  await waitForText("#history", /:\d\d\.\d{3}.*active after [\d,]+ ms/);
   await waitForText("#history .problem", "rejected: epoch 1");
   await submitInput("#session-id", "<i>s2</i>");
   await waitForText("#history-error", "<i>s2</i>");
@@ -140,6 +155,11 @@ test("the page shows each outage", async (context) => {
   await pauseNodes(cluster.coordinators.slice(0, 1), () => waitForText("#age", /\d+ s old/));
   await page.locator("#content:not(.stale)").waitFor();
 
+  await page.route("**/v1/overview", (route) => route.abort());
+  await waitForText("#error", "no answer from");
+  await waitForText("#alternatives a", cluster.coordinators[1].url);
+  await page.unrouteAll();
+
   await pauseNodes(cluster.coordinators.slice(1), async () => {
     await waitForText("#problems", "no quorum");
     await page.click("#undrain");
@@ -159,6 +179,8 @@ test("the page shows dead hosts, and the sessions that need a rollback", async (
 
   await pauseNodes(cluster.hosts, async () => {
     await waitForText("#problems .error", "no host sends heartbeats");
+    await waitForText("#problems .error", "any host of zone zone-2");
+    await waitForText("#zones .problem", "zone-2");
     runCli(`fleet confirm-lost ${host} --incarnation ${incarnation}`);
     await waitForText("#sessions .rollback b", /^1$/);
     await waitForText("#problems .warning", "need a rollback");

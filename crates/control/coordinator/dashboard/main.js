@@ -1,24 +1,30 @@
 // Signs in, polls the API and handles the controls.
 
+import { renderActivity, renderTenants } from "./activity.js";
+import { getElement } from "./elements.js";
+import { findMatchingHosts, renderHosts } from "./hosts.js";
 import {
   clearViews,
-  getElement,
   renderAge,
+  renderAlternatives,
   renderHistory,
-  renderHosts,
   renderOverview,
   renderUploads,
 } from "./views.js";
 
-/** @import { Host } from "./api.js" */
+/** @import { Host, Replica } from "./api.js" */
 
 const REFRESH_INTERVAL_MS = 2000;
+/** `/v1/activity` asks every host, so a large fleet refreshes it less often. */
+const ACTIVITY_INTERVAL_PER_HOST_MS = 12;
 const AGE_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
 const TOKEN_KEY = "sandplane-token";
 
 /** @type {Host[]} */
 let hosts = [];
+/** @type {Replica[]} */
+let replicas = [];
 /** @type {string | undefined} */
 let selectedHostId;
 /** @type {string | undefined} The session whose history is shown. */
@@ -48,7 +54,7 @@ function setToken(token) {
   else sessionStorage.removeItem(TOKEN_KEY);
   tokenScope.abort();
   tokenScope = new AbortController();
-  hosts = [];
+  [hosts, replicas] = [[], []];
   selectedHostId = sessionId = overviewTime = unconfirmedHost = undefined;
   clearViews();
   getElement("sign-in").hidden = token !== null;
@@ -65,6 +71,8 @@ async function callApi(path, body) {
     },
     body: JSON.stringify(body),
     signal: AbortSignal.any([tokenScope.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+  }).catch((cause) => {
+    throw new Error(`no answer from ${location.host}.`, { cause });
   });
   const result = await response.json();
   if (response.status === 401 || response.status === 403) {
@@ -91,8 +99,9 @@ async function loadView(path, errorId, render, isCurrent = () => true) {
 
 function loadOverview() {
   return loadView("overview", "error", (overview) => {
+    renderAlternatives(overview ? [] : replicas);
     if (!overview) return;
-    [hosts, overviewTime] = [overview.hosts, Date.now()];
+    [hosts, replicas, overviewTime] = [overview.hosts, overview.replicas, Date.now()];
     const selected = findSelectedHost();
     if (unconfirmedHost && unconfirmedHost.generation !== selected?.generation) clearHostError();
     renderOverview(overview);
@@ -112,17 +121,28 @@ async function loadHistory() {
   );
 }
 
-/** Calls `load` in every interval in which the page is visible. @param {() => Promise<void>} load */
-async function pollView(load) {
+/**
+ * Calls `load` in every interval in which the page is visible.
+ * @param {() => Promise<void>} load @param {number} intervalPerHostMs
+ */
+async function pollView(load, intervalPerHostMs = 0) {
   for (;;) {
     if (sessionStorage.getItem(TOKEN_KEY) && !document.hidden) await load();
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    const intervalMs = Math.max(REFRESH_INTERVAL_MS, hosts.length * intervalPerHostMs);
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
   }
 }
 
 function clearHostError() {
   unconfirmedHost = undefined;
   getElement("host-error").textContent = "";
+}
+
+/** @param {string | undefined} id */
+function selectHost(id) {
+  if (id !== selectedHostId) clearHostError();
+  selectedHostId = id;
+  renderHosts(hosts, findSelectedHost());
 }
 
 /** @param {string} operation `drain` or `undrain` */
@@ -155,10 +175,11 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => setToken(null));
 getElement("hosts").addEventListener("click", (event) => {
-  const id = /** @type {HTMLElement} */ (event.target).dataset.host ?? selectedHostId;
-  if (id !== selectedHostId) clearHostError();
-  selectedHostId = id;
-  renderHosts(hosts, findSelectedHost());
+  selectHost(/** @type {HTMLElement} */ (event.target).dataset.host ?? selectedHostId);
+});
+getElement("host-search").addEventListener("input", () => {
+  const matches = findMatchingHosts(hosts);
+  selectHost(matches.length === 1 ? matches[0].id : undefined);
 });
 for (const operation of ["drain", "undrain"]) {
   getElement(operation).addEventListener("click", () => changeSelectedHost(operation));
@@ -177,4 +198,9 @@ setToken(sessionStorage.getItem(TOKEN_KEY));
 setInterval(() => renderAge(Date.now() - (overviewTime ?? Date.now())), AGE_INTERVAL_MS);
 void pollView(loadOverview);
 void pollView(() => loadView("uploads", "uploads-error", renderUploads));
+void pollView(
+  () => loadView("activity", "saves-error", renderActivity),
+  ACTIVITY_INTERVAL_PER_HOST_MS,
+);
+void pollView(() => loadView("tenants", "tenants-error", renderTenants));
 void pollView(loadHistory);

@@ -1,60 +1,31 @@
-// Renders API responses. Every value enters the page as text, never as markup.
+// Renders the overview, the uploads and a session's history.
 
-/** @import { HistoryEvent, Host, Overview, Replica, UploadList } from "./api.js" */
+import {
+  createElement,
+  createRow,
+  formatBytes,
+  formatCount,
+  getElement,
+  renderCards,
+  renderProblems,
+  renderTable,
+} from "./elements.js";
+import { renderHosts, renderZones } from "./hosts.js";
 
-const HOST_STATES = ["ready", "draining", "drained", "suspect", "expired", "lost"];
-/** The states of hosts that send heartbeats. The health of the others is outdated. */
-const LIVE_STATES = ["ready", "draining", "drained"];
+/** @import { HistoryEvent, Overview, Replica, UploadList } from "./api.js" */
+
+const MAX_NAMED_HOSTS = 5;
 const MAX_UPLOAD_ROWS = 20;
 /** A refresh interval, plus the time for which an overview waits for a silent replica. */
 const MAX_CURRENT_AGE_MS = 5000;
 
-/** @param {string} id */
-export function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/** @param {string} tag @param {(string | Node)[]} children @param {string} className */
-function createElement(tag, children, className = "") {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-/** @param {(string | Node)[]} cells */
-function createRow(cells, isProblem = false) {
-  return createElement(
-    "tr",
-    cells.map((cell) => createElement("td", [cell])),
-    isProblem ? "problem" : "",
-  );
-}
-
-/** @param {string} id @param {string[]} header @param {HTMLElement[]} rows */
-function renderTable(id, header, rows) {
-  const headerRow = createElement(
-    "tr",
-    header.map((name) => createElement("th", [name])),
-  );
-  getElement(id).replaceChildren(headerRow, ...rows);
-}
-
-/** @param {string} id @param {string[][]} cards the label and the value of each card */
-function renderCards(id, cards) {
-  getElement(id).replaceChildren(
-    ...cards.map(([label, value]) =>
-      createElement("div", [createElement("b", [value]), label], label),
-    ),
-  );
-}
-
 /** Hides the page's content, and removes every figure and message. */
 export function clearViews() {
   getElement("content").hidden = true;
+  /** @type {HTMLInputElement} */ (getElement("host-search")).value = "";
   renderHosts([], undefined);
   document
-    .querySelectorAll("[role=alert], table, .cards, .note, #legend, #hosts")
+    .querySelectorAll("[role=alert], table, .cards, .note, #legend, #hosts, #alternatives")
     .forEach((element) => element.replaceChildren());
   /** @type {HTMLFormElement} */ (getElement("history-form")).reset();
 }
@@ -68,18 +39,26 @@ export function renderAge(ageMs) {
     : "";
 }
 
-/** @param {Host} host */
-function isUnhealthy({ state, health }) {
-  return LIVE_STATES.includes(state) && health !== "healthy";
+/** Links to the dashboards of `replicas`, for when this one does not answer. @param {Replica[]} replicas */
+export function renderAlternatives(replicas) {
+  const urls = replicas
+    .map(({ url }) => url)
+    .filter((url) => /^https?:/.test(url) && url !== location.origin);
+  const links = urls.flatMap((url) => [
+    " ",
+    Object.assign(createElement("a", [url]), { href: `${url}/dashboard` }),
+  ]);
+  getElement("alternatives").replaceChildren(
+    ...(links.length ? ["Other replicas:", ...links] : []),
+  );
 }
 
 /** @param {Overview} overview */
 export function renderOverview(overview) {
   const { sessions, deleted_count, resumes, are_resumes_partial, replicas } = overview;
   getElement("content").hidden = false;
-  getElement("problems").replaceChildren(
-    ...overview.problems.map(({ severity, message }) => createElement("li", [message], severity)),
-  );
+  renderProblems("problems", overview.problems);
+  renderZones(overview.hosts);
   const counts = {
     ...sessions,
     dead: sessions.dead - deleted_count,
@@ -88,73 +67,42 @@ export function renderOverview(overview) {
   };
   renderCards(
     "sessions",
-    Object.entries(counts).map(([state, count]) => [state, count.toLocaleString("en")]),
+    Object.entries(counts).map(([state, count]) => [state, formatCount(count)]),
   );
   getElement("resumes-note").textContent = are_resumes_partial
     ? "May be incomplete: a replica is silent, or started in the last 5 minutes."
     : "";
   const formatSeconds = (/** @type {number | undefined} */ seconds) =>
-    seconds === undefined ? "–" : `${Math.round(seconds * 1000).toLocaleString("en")} ms`;
+    seconds === undefined ? "–" : `${formatCount(Math.round(seconds * 1000))} ms`;
   renderCards("resumes", [
-    ["count", (resumes?.count ?? 0).toLocaleString("en")],
+    ["count", formatCount(resumes?.count ?? 0)],
     ["p50", formatSeconds(resumes?.p50_seconds)],
     ["p99", formatSeconds(resumes?.p99_seconds)],
     ["max", formatSeconds(resumes?.max_seconds)],
   ]);
   renderTable(
     "replicas",
-    ["Replica", "State", "Term", "Applied index"],
+    ["Replica", "State", "Term", "Applied index", "Archive lag"],
     replicas.map(createReplicaRow),
   );
 }
 
 /** @param {Replica} replica */
 function createReplicaRow({ id, status, error }) {
-  if (!status) return createRow([`${id}`, `unreachable: ${error}`, "", ""], true);
+  if (!status) return createRow([`${id}`, `unreachable: ${error}`, "", "", ""], true);
   const role = status.is_leader ? "leader" : "follower";
   const state = status.is_ready ? role : "not ready";
   const storeFault = status.is_store_failing ? ", cannot use the store" : "";
   return createRow(
-    [`${id}`, state + storeFault, `${status.term}`, `${status.applied_index}`],
+    [
+      `${id}`,
+      state + storeFault,
+      `${status.term}`,
+      `${status.applied_index}`,
+      `${formatCount(status.archive_lag_millis)} ms`,
+    ],
     !status.is_ready || status.is_store_failing,
   );
-}
-
-/** @param {Host} host */
-function describeHost({ id, state, is_draining, health, vm_count, incarnation }) {
-  const silence = is_draining ? "no heartbeat, drain pending" : "no heartbeat";
-  const condition = LIVE_STATES.includes(state) ? health : silence;
-  return `${id}: ${state}, ${condition}, ${vm_count} VMs, incarnation ${incarnation}`;
-}
-
-/**
- * Updates the squares in place, which keeps the keyboard focus.
- * @param {Host[]} hosts @param {Host | undefined} selected
- */
-export function renderHosts(hosts, selected) {
-  const map = getElement("hosts");
-  const squares = /** @type {HTMLElement[]} */ ([...map.children]);
-  const maxVmCount = hosts.reduce((maximum, host) => Math.max(maximum, host.vm_count), 1);
-  hosts.forEach((host, index) => {
-    const square = squares[index] ?? map.appendChild(createElement("button", []));
-    square.className = isUnhealthy(host) ? "unhealthy" : host.state;
-    square.title = describeHost(host);
-    square.dataset.host = host.id;
-    square.ariaPressed = `${host === selected}`;
-    square.style.setProperty("--fill", `${(100 * host.vm_count) / maxVmCount}%`);
-  });
-  squares.slice(hosts.length).forEach((square) => square.remove());
-  const countHosts = (/** @type {string} */ state) =>
-    hosts.filter((host) => host.state === state).length;
-  getElement("legend").replaceChildren(
-    ...HOST_STATES.map((state) => createElement("span", [`${countHosts(state)} ${state}`], state)),
-    createElement("span", [`${hosts.filter(isUnhealthy).length} live but unhealthy`], "unhealthy"),
-  );
-  getElement("host-details").textContent = selected
-    ? describeHost(selected)
-    : "Select a host. A square fills with the host's VM count.";
-  getElement("drain").hidden = !selected || selected.is_draining;
-  getElement("undrain").hidden = !selected?.is_draining;
 }
 
 /** @param {UploadList | undefined} list */
@@ -164,7 +112,7 @@ export function renderUploads(list) {
   const rows = uploads.slice(0, MAX_UPLOAD_ROWS).map((upload) => {
     const bar = document.createElement("progress");
     bar.value = upload.done_bytes / Math.max(upload.total_bytes, 1);
-    const size = `${(upload.total_bytes / 2 ** 20).toFixed(1)} MiB`;
+    const size = formatBytes(upload.total_bytes);
     return createRow([
       upload.session,
       upload.host,
@@ -174,18 +122,35 @@ export function renderUploads(list) {
     ]);
   });
   renderTable("uploads", ["Session", "Host", "Progress", "Captured", "Age"], rows);
-  const silence = silent_hosts.length ? ` No answer from ${silent_hosts.join(", ")}.` : "";
-  const scope = is_partial ? " on a sample of the evicting hosts" : "";
-  getElement("uploads-note").textContent =
-    `The oldest ${rows.length} of ${uploads.length}${scope}.${silence}`;
+  const names = silent_hosts.slice(0, MAX_NAMED_HOSTS).join(", ");
+  const otherCount = silent_hosts.length - MAX_NAMED_HOSTS;
+  const silence = names
+    ? ` No answer from ${names}${otherCount > 0 ? ` and ${otherCount} more` : ""}.`
+    : "";
+  const scope = is_partial ? " on the 64 hosts that were asked, the evicting ones first" : "";
+  const summary =
+    rows.length < uploads.length
+      ? `The oldest ${rows.length} of ${uploads.length}`
+      : `${uploads.length || "None"} in flight`;
+  getElement("uploads-note").textContent = `${summary}${scope}.${silence}`;
+}
+
+/** @param {HistoryEvent} event */
+function describeResume({ resume_millis, drain_wait_millis }) {
+  const wait = drain_wait_millis
+    ? `, ${formatCount(drain_wait_millis)} ms of them for a drain`
+    : "";
+  return resume_millis === null ? "" : ` after ${formatCount(resume_millis)} ms${wait}`;
 }
 
 /** @param {HistoryEvent[]} events */
 export function renderHistory(events) {
   const rows = events.map((event) => {
     const state = event.rollback_required ? `${event.state} (rollback required)` : event.state;
-    const result = event.rejection ? `rejected: ${event.rejection}` : state;
-    const time = event.time?.slice(5, 19).replace("T", " ") ?? "unknown";
+    const result = event.rejection ? `rejected: ${event.rejection}` : state + describeResume(event);
+    const time = event.time
+      ? new Date(event.time).toISOString().slice(5, 23).replace("T", " ")
+      : "unknown";
     return createRow(
       [time, `${event.epoch}`, event.cause, event.host ?? "", result],
       event.rejection !== null,

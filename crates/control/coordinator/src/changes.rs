@@ -12,7 +12,7 @@ use sandplane_runtime::Runtime;
 use tokio::sync::Notify;
 
 use crate::history::History;
-use crate::resume_times::ResumeTimers;
+use crate::resume_times::{ResumeTimers, ResumeTiming};
 
 /// Length at which a [`WorkSet`] drops new items. Heartbeats and sweeps cover what is dropped.
 const MAX_WORK_SET_LENGTH: usize = 100_000;
@@ -78,7 +78,11 @@ impl Changes {
         }
         for (session, stage) in effect.resume_stages.into_iter().filter(|_| has_caught_up) {
             let now = runtime.now();
-            if let Some(duration) = self.resume_timers.lock().record_stage(&session, stage, now) {
+            let completion = self.resume_timers.lock().record_stage(&session, stage, now);
+            if let Some((duration, drain_wait)) = completion {
+                self.history
+                    .lock()
+                    .record_resume(&session, ResumeTiming::new(duration, drain_wait));
                 self.completed_resumes.insert((now, session, duration));
             }
         }

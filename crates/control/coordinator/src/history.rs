@@ -5,10 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{SessionEvent, SessionId};
 
+use crate::resume_times::ResumeTiming;
+
 const MAX_SESSION_EVENTS: usize = 100;
 const MAX_TOTAL_EVENTS: usize = 1_000_000;
 /// Limits the search for the event that a rejection repeats.
 const MAX_REPEAT_DISTANCE: usize = 256;
+/// Limits the search for the event that has completed a resume.
+const MAX_RESUME_DISTANCE: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub(crate) struct TimedEvent {
@@ -17,6 +21,9 @@ pub(crate) struct TimedEvent {
     pub(crate) unix_millis: Option<i64>,
     #[tag(2, required)]
     pub(crate) event: SessionEvent,
+    /// Set if the event completed a resume.
+    #[tag(3)]
+    pub(crate) resume: Option<ResumeTiming>,
 }
 
 /// One ring of events. Those whose sessions have the same hash are linked, so that an event needs no
@@ -62,9 +69,18 @@ impl History {
             self.last_sequences.insert(hash_session_id(&id), self.last_sequence);
         self.entries.push_back(Entry {
             session: id,
-            timed_event: TimedEvent { unix_millis, event },
+            timed_event: TimedEvent { unix_millis, event, resume: None },
             previous_sequence: previous_sequence.unwrap_or(0),
         });
+    }
+
+    /// Adds `timing` to the latest event of the session `id`.
+    pub(crate) fn record_resume(&mut self, id: &SessionId, timing: ResumeTiming) {
+        // The command that was just applied has added the event, so the search ends at once.
+        let mut entries = self.entries.iter_mut().rev().take(MAX_RESUME_DISTANCE);
+        if let Some(entry) = entries.find(|entry| entry.session == *id) {
+            entry.timed_event.resume = Some(timing);
+        }
     }
 
     /// Returns the entries whose sessions have the hash of `id`, newest first.
@@ -95,6 +111,7 @@ pub(crate) fn merge_events(replicas: impl IntoIterator<Item = Vec<TimedEvent>>) 
             for (position, timed) in command_events.iter().enumerate() {
                 let kept = merged.entry((timed.event.index, position)).or_insert(timed.clone());
                 kept.unix_millis = kept.unix_millis.into_iter().chain(timed.unix_millis).min();
+                kept.resume = kept.resume.or(timed.resume);
             }
         }
     }
@@ -138,7 +155,11 @@ mod tests {
 
     #[test]
     fn merge_keeps_every_event_once_with_its_earliest_time() {
-        let at = |index, unix_millis| TimedEvent { unix_millis, event: create_event(index) };
+        let at = |index, unix_millis| TimedEvent {
+            unix_millis,
+            event: create_event(index),
+            resume: None,
+        };
         let merged = merge_events([
             vec![at(0, None), at(1, None), at(2, Some(90)), at(3, Some(91))],
             vec![at(1, Some(10)), at(2, Some(20))],

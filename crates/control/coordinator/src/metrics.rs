@@ -7,6 +7,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{ClusterState, Host, HostHealth, HostState, LeaseState, SessionState};
 
+use crate::api::conversions::to_api_host;
+use crate::api::problems::list_silent_zones;
 use crate::node::Node;
 use crate::resume_times::ResumeTimes;
 
@@ -67,6 +69,7 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
     };
     let is_live_and_unhealthy =
         |host: &&Host| host.lease().state == LeaseState::Live && !host.faults().is_empty();
+    let api_hosts = Vec::from_iter(cluster.list_fleet_hosts().map(to_api_host));
     let status = node.replica.get_status();
     for (name, help, value) in [
         (
@@ -88,13 +91,23 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
             list_lost_hosts().map(count_sessions_on_host).sum(),
         ),
         (
+            "rollback_required_sessions",
+            "Sessions that resume only with allow_rollback",
+            cluster.count_rollback_required_sessions() as u64,
+        ),
+        (
+            "silent_zones",
+            "Zones without a live host whose hosts are not all lost or drained",
+            list_silent_zones(&api_hosts).len() as u64,
+        ),
+        (
             "log_is_lost",
             "1 from when a host or the store shows that committed commands are lost until a restore",
             cluster.is_log_lost().into(),
         ),
         (
             "recovery_in_progress",
-            "1 while the cluster recovers from a backup",
+            "1 while the cluster recovers",
             cluster.recovery_phase().is_some().into(),
         ),
         (

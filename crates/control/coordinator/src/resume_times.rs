@@ -37,30 +37,55 @@ pub(crate) struct ResumeTimers {
 struct Timer {
     start_time: Instant,
     stage: ResumeStage,
+    /// The time from `start_time` until a drain had saved the session.
+    drain_wait: Duration,
+}
+
+/// How long a resume took. The history keeps a million of these, so they are small.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
+pub(crate) struct ResumeTiming {
+    #[tag(1)]
+    pub(crate) total_millis: u32,
+    #[tag(2)]
+    pub(crate) drain_wait_millis: u32,
+}
+
+impl ResumeTiming {
+    pub(crate) fn new(total: Duration, drain_wait: Duration) -> Self {
+        let to_millis = |duration: Duration| duration.as_millis().try_into().unwrap_or(u32::MAX);
+        Self { total_millis: to_millis(total), drain_wait_millis: to_millis(drain_wait) }
+    }
 }
 
 impl ResumeTimers {
-    /// Records that the resume of `id` reached `stage`. Returns its duration if that completes it.
+    /// Records that the resume of `id` reached `stage`. If that completes it, returns its duration and
+    /// its wait for a drain.
     pub(crate) fn record_stage(
         &mut self,
         id: &SessionId,
         stage: ResumeStage,
         now: Instant,
-    ) -> Option<Duration> {
+    ) -> Option<(Duration, Duration)> {
         while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             if self.timers.get(&id).is_some_and(|timer| timer.stage == ResumeStage::Stopped) {
                 self.timers.remove(&id);
             }
         }
         match (stage, self.timers.get_mut(id)) {
-            (ResumeStage::Activated, _) => return Some(now - self.timers.remove(id)?.start_time),
+            (ResumeStage::Activated, _) => {
+                let timer = self.timers.remove(id)?;
+                return Some((now - timer.start_time, timer.drain_wait));
+            }
             (ResumeStage::Stopped, Some(timer)) if timer.stage == ResumeStage::AwaitingDrain => {
-                timer.stage = stage;
+                (timer.stage, timer.drain_wait) = (stage, now - timer.start_time);
                 self.deadlines.push_back((now + DRAIN_CONTINUATION_TIMEOUT, id.clone()));
             }
             (ResumeStage::Stopped, _) => _ = self.timers.remove(id),
             (_, Some(timer)) => timer.stage = stage,
-            (_, None) => _ = self.timers.insert(id.clone(), Timer { start_time: now, stage }),
+            (_, None) => {
+                let timer = Timer { start_time: now, stage, drain_wait: Duration::ZERO };
+                self.timers.insert(id.clone(), timer);
+            }
         }
         None
     }
@@ -175,7 +200,7 @@ mod tests {
         let durations = stages.iter().filter_map(|&(seconds, stage)| {
             timers.record_stage(&id, stage, Instant::default() + Duration::from_secs(seconds))
         });
-        durations.map(|duration| duration.as_secs()).collect()
+        durations.map(|(duration, _)| duration.as_secs()).collect()
     }
 
     #[test]

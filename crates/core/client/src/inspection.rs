@@ -5,6 +5,7 @@ use futures::stream::FuturesUnordered;
 use http::Method;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
+use sandplane_protocol::activity::Activity;
 use sandplane_protocol::inspection::{Overview, SessionHistory, UploadList, UploadQuery};
 
 use crate::exchange::{Request, create_backoff, decode_json};
@@ -19,6 +20,11 @@ impl Client {
     /// Returns the uploads in flight on one host, or on up to 64.
     pub async fn list_uploads(&self, query: &UploadQuery) -> Result<UploadList, ClientError> {
         self.get_json("/v1/uploads".into(), query).await
+    }
+
+    /// Returns the sources of recent resumes, the migrations and the unsaved work of all hosts.
+    pub async fn get_activity(&self) -> Result<Activity, ClientError> {
+        self.get_json("/v1/activity".into(), &()).await
     }
 
     /// Returns one replica's view of the cluster. This needs no quorum. A replica that is cut off from

@@ -40,6 +40,12 @@ pub struct HistoryEvent {
     pub host: Option<HostId>,
     /// Why the action was rejected. Null for a transition.
     pub rejection: Option<String>,
+    /// For the activation that ends a resume, the time since that resume began.
+    #[serde(default)]
+    pub resume_millis: Option<u32>,
+    /// The part of `resume_millis` in which it waited for a drain to save the session.
+    #[serde(default)]
+    pub drain_wait_millis: u32,
 }
 
 /// Response of `GET /v1/overview`: the answering replica's view, which needs no quorum.
@@ -78,6 +84,13 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// Returns the lowest lag of a ready replica. One that hears from nobody lags although the archive
+    /// advances.
+    pub fn get_archive_lag_millis(&self) -> Option<u64> {
+        let statuses = self.replicas.iter().filter_map(|replica| replica.status);
+        statuses.filter(|status| status.is_ready).map(|status| status.archive_lag_millis).min()
+    }
+
     /// Returns whether a majority of the replicas is ready.
     pub fn has_quorum(&self) -> bool {
         let is_ready = |replica: &&Replica| replica.status.is_some_and(|status| status.is_ready);
@@ -128,6 +141,9 @@ impl Problem {
 pub struct Replica {
     /// The replica's id.
     pub id: u64,
+    /// Its entry in `--coordinators`.
+    #[serde(default)]
+    pub url: String,
     /// Null if it did not answer.
     pub status: Option<ReplicaStatus>,
     /// Why it did not answer.

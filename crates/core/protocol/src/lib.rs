@@ -1,5 +1,6 @@
 //! Public API types and node-to-node messages.
 
+pub mod activity;
 pub mod api;
 mod auth;
 mod binding_token;

@@ -25,6 +25,7 @@ use crate::coordinator::link::{CoordinatorLink, Registration};
 use crate::coordinator::log_position::TrustedId;
 use crate::coordinator::report_schedule::ChangedVms;
 use crate::health::HealthMonitor;
+use crate::metrics::activity::ActivityLog;
 use crate::metrics::migrations::MigrationMetrics;
 use crate::metrics::restores::RestoreMetrics;
 use crate::metrics::uploads::create_pause_histogram;
@@ -61,6 +62,7 @@ pub(crate) struct Host {
     pub(crate) position_signal: Notify,
     pub(crate) eviction_pauses: Histogram,
     pub(crate) migration_metrics: MigrationMetrics,
+    pub(crate) activity: ActivityLog,
     pub(crate) health_monitor: HealthMonitor,
     /// Earlier agents had saved every write before this.
     pub(crate) inherited_clean_time: OnceLock<Instant>,
@@ -168,6 +170,7 @@ impl Host {
             is_draining: AtomicBool::new(false),
             eviction_pauses: create_pause_histogram(),
             migration_metrics: MigrationMetrics::default(),
+            activity: ActivityLog::default(),
             agent_record: runtime
                 .spawn(record_agent(driver.clone(), registration.identity.clone()))
                 .shared(),

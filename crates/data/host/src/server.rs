@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{any, get, post};
 use sandplane_lifecycle::{HostFaults, Intent, VmKey};
+use sandplane_protocol::activity::{GetActivity, HostActivity};
 use sandplane_protocol::migration::MIGRATION_PATH;
 use sandplane_protocol::node::{
     ConfirmChallengeMiss, ConfirmNetworkPolicy, FindStoreChallenge, FindStoreMarker,
@@ -52,6 +53,7 @@ pub(crate) fn create_router(
         .route(ListVms::PATH, post(list_vms))
         .route(ListIdleVms::PATH, post(list_idle_vms))
         .route(ListUploads::PATH, post(list_uploads))
+        .route(GetActivity::PATH, post(get_activity))
         .route_layer(from_fn_with_state(config.host_tokens.clone(), require_token))
         .route("/metrics", get(get_metrics).route_layer(require_metrics_token))
         .route(PEER_READ_PATH, post(serve_peer_read))
@@ -188,6 +190,14 @@ async fn list_idle_vms(
             })
     });
     Ok(Message(vms.collect()))
+}
+
+async fn get_activity(
+    State(registered): State<Registered>,
+    Message(request): Message<GetActivity>,
+) -> Result<Message<HostActivity>, ApiError> {
+    let host = get_recipient(&registered, &request.recipient)?;
+    Ok(Message(metrics::activity::describe_activity(host)))
 }
 
 async fn list_uploads(

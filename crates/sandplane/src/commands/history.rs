@@ -22,6 +22,11 @@ fn format_event(event: &HistoryEvent) -> [String; 5] {
         None if event.rollback_required => format!("{} (rollback required)", event.state),
         None => event.state.to_string(),
     };
+    let result = match (event.resume_millis, event.drain_wait_millis) {
+        (None, _) => result,
+        (Some(total), 0) => format!("{result} after {total} ms"),
+        (Some(total), wait) => format!("{result} after {total} ms, {wait} ms of them for a drain"),
+    };
     [
         format_optional(event.time.map(|time| format!("{time:.3}"))),
         event.epoch.to_string(),

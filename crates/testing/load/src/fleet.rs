@@ -10,7 +10,8 @@ use futures::stream::FuturesUnordered;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_lifecycle::{HostFaults, HostId};
 use sandplane_protocol::Token;
-use sandplane_protocol::node::{ProbeHost, VerifyHost};
+use sandplane_protocol::activity::{GetActivity, HostActivity};
+use sandplane_protocol::node::{ListUploads, ProbeHost, UploadProgress, VerifyHost};
 use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_runtime::Runtime;
 
@@ -46,7 +47,7 @@ impl SyntheticFleet {
         Ok(Self { runtime, config: Arc::new(config) })
     }
 
-    /// Returns the routes through which the leader probes a host. Their constant replies need no token.
+    /// Returns the routes through which replicas query a host. Their constant replies need no token.
     pub fn router(&self) -> Router {
         Router::new()
             .route(
@@ -56,6 +57,14 @@ impl SyntheticFleet {
             .route(
                 VerifyHost::PATH,
                 post(async |_: Message<VerifyHost>| Message(Ok::<(), String>(()))),
+            )
+            .route(
+                ListUploads::PATH,
+                post(async |_: Message<ListUploads>| Message(Vec::<UploadProgress>::new())),
+            )
+            .route(
+                GetActivity::PATH,
+                post(async |_: Message<GetActivity>| Message(HostActivity::default())),
             )
     }
 

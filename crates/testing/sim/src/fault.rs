@@ -248,16 +248,48 @@ impl FaultKind {
             [first, _, _, _, _, _, _, _, ..] => format!("{} nodes from {first} on", nodes.len()),
             _ => nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(", "),
         };
-        match self {
+        let details = match self {
             Self::Partition { sources, destinations, is_one_way } => {
-                let direction = if *is_one_way { "to" } else { "and" };
-                let (sources, destinations) =
-                    (describe_nodes(sources), describe_nodes(destinations));
-                format!("Partition: {sources} {direction} {destinations}")
+                // A role can resolve to a node of the other side, which still reaches itself.
+                let others = destinations.iter().filter(|node| !sources.contains(node)).copied();
+                let direction = if *is_one_way { "to" } else { "from" };
+                let others = describe_nodes(&Vec::from_iter(others));
+                format!("{} {direction} {others}", describe_nodes(sources))
             }
-            Self::StorePartition(nodes) => format!("StorePartition: {}", describe_nodes(nodes)),
-            kind => format!("{kind:?}"),
-        }
+            Self::StorePartition(nodes) | Self::WrongStore(nodes) => describe_nodes(nodes),
+            Self::MessageLoss(share)
+            | Self::MessageDuplication(share)
+            | Self::LateMessages(share)
+            | Self::StoreErrors(share)
+            | Self::DamagedReads(share)
+            | Self::CreateConflicts(share)
+            | Self::LostCreateReplies(share) => format!("{:.1}%", share * 100.0),
+            Self::LostPages(number, share) | Self::VmErrors(number, share) => {
+                format!("{}, {:.1}%", Node::Host(*number), share * 100.0)
+            }
+            Self::DamagedObjects(class, share) => format!("{class:?}, {:.1}%", share * 100.0),
+            Self::Messages(path, fault) => format!("{path}, {fault:?}"),
+            Self::Latency(node, delay) => format!("{node}, {delay:.1?}"),
+            Self::WallClockStep(node, seconds) => format!("{node}, {seconds:+} s"),
+            Self::Crash { node, disk: Some(DiskFault::Emptied), .. } => {
+                format!("{node}, disk erased")
+            }
+            Self::Crash { node, disk: Some(DiskFault::RolledBack(age)), .. } => {
+                format!("{node}, disk rolled back by {age:.1?}")
+            }
+            Self::StoreThrottling(rate) => format!("{rate} requests/s for each prefix"),
+            Self::StoreCongestion(bandwidth)
+            | Self::SlowHostLinks(Bottleneck { bandwidth, .. }) => {
+                format!("{bandwidth} bytes/s")
+            }
+            _ => {
+                let mut kind = self.clone();
+                let node = kind.list_nodes_mut().pop().copied();
+                describe_nodes(node.or(kind.find_host().map(Node::Host)).as_slice())
+            }
+        };
+        let name = self.get_coverage_name().trim_start_matches("fault_").replace('_', " ");
+        if details.is_empty() { name } else { format!("{name}: {details}") }
     }
 
     /// Returns every [`Node`] that the fault names.

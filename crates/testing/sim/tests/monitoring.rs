@@ -25,7 +25,14 @@ fn run_cluster(steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId)) {
 }
 
 fn run_cluster_of(host_count: usize, steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId)) {
-    let mut config = ClusterConfig { host_count, max_requests: 8, ..ClusterConfig::default() };
+    run_cluster_with(ClusterConfig { host_count, ..ClusterConfig::default() }, steps);
+}
+
+fn run_cluster_with(
+    mut config: ClusterConfig,
+    steps: impl AsyncFnOnce(&Cluster, &Client, &SessionId),
+) {
+    config.max_requests = 8;
     config.deleted_retention = 10 * SECOND;
     config.timeouts.idle_timeout = 3600 * SECOND;
     config.timeouts.lease_duration = 30 * SECOND;
@@ -360,6 +367,10 @@ fn resume_that_waits_for_a_drain_is_timed_with_its_wait_and_is_no_evict() {
             futures::join!(timed_resume, client.undrain_host(&host.id, host.generation));
         let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
         assert!(seconds >= 1.0 && max_seconds > seconds - 0.1, "{max_seconds} of {seconds} s");
+        let events = client.get_session_history(id).await.unwrap().events;
+        let event = events.iter().rfind(|event| event.resume_millis.is_some()).unwrap();
+        assert_eq!(event.state, SessionState::Active);
+        assert!(f64::from(event.resume_millis.unwrap()) > 1e3 * (seconds - 0.2), "{event:?}");
     });
 }
 
@@ -492,5 +503,99 @@ fn separate_short_periods_of_failing_puts_are_no_store_fault() {
             };
             futures::join!(evict_session(client, id), check);
         }
+    });
+}
+
+#[test]
+fn history_shows_the_wait_of_a_resume_for_a_drain() {
+    run_cluster_of(2, async |cluster, client, id| {
+        delay_store_transfers(cluster, 10 * SECOND);
+        let session = client.get_session(id).await.unwrap();
+        let host = client.get_host(&session.host.unwrap()).await.unwrap();
+        client.drain_host(&host.id, host.generation).await.unwrap();
+        // The first resume defers the drain, and the second waits for it.
+        client.resume_session(id, &ResumeSession::default()).await.unwrap();
+        client.wait_for_session_state(id, SessionState::Evicting).await.unwrap();
+        client.resume_session(id, &ResumeSession::default()).await.unwrap();
+        let events = client.get_session_history(id).await.unwrap().events;
+        let event = events.iter().rfind(|event| event.resume_millis.is_some()).unwrap();
+        assert!(
+            (1000..event.resume_millis.unwrap()).contains(&event.drain_wait_millis),
+            "{event:?}"
+        );
+    });
+}
+
+#[test]
+fn activity_warns_while_a_write_outlasts_max_unsaved_age() {
+    let config = ClusterConfig {
+        host_count: 1,
+        checkpoints: sandplane_lifecycle::CheckpointPolicy::DEFAULT,
+        ..Default::default()
+    };
+    run_cluster_with(config, async |cluster, client, id| {
+        // A busy sandbox on a healthy store is never overdue.
+        for _ in 0..100 {
+            client.open_guest(id).write(Device::Disk, 0, "busy".into()).await.unwrap();
+            cluster.world().sleep(SECOND).await;
+            assert_eq!(client.get_activity().await.unwrap().problems, []);
+        }
+        delay_store_transfers(cluster, 60 * SECOND);
+        client.open_guest(id).write(Device::Disk, 0, "late".into()).await.unwrap();
+        cluster.world().sleep(40 * SECOND).await;
+        let activity = client.get_activity().await.unwrap();
+        assert_eq!(activity.problems[0].code, "saves_overdue");
+        assert!(activity.unsaved_age_seconds >= 40.0, "{activity:?}");
+        assert_eq!(activity.unsaved_age_host, Some(cluster.get_host_id(1)));
+        assert_eq!(read_metric(cluster, HOST, "host_overdue_vms").await, 1.0);
+
+        delay_store_transfers(cluster, Duration::ZERO);
+        cluster.world().sleep(300 * SECOND).await;
+        let activity = client.get_activity().await.unwrap();
+        assert_eq!((activity.overdue_count, activity.unsaved_age_host), (0, None));
+    });
+}
+
+#[test]
+fn activity_counts_reads_and_migrations_for_five_minutes() {
+    let config = ClusterConfig { host_count: 2, migrates_vms: true, ..Default::default() };
+    run_cluster_with(config, async |cluster, client, id| {
+        evict_session(client, id).await;
+        let session = client.resume_session(id, &ResumeSession::default()).await.unwrap();
+        client.open_guest(id).write(Device::Disk, 0, "busy".into()).await.unwrap();
+        let recent = client.get_activity().await.unwrap().recent;
+        assert!(recent.cache.bytes > 0 && recent.peer.bytes == 0, "{recent:?}");
+
+        let host = client.get_host(&session.host.unwrap()).await.unwrap();
+        client.drain_host(&host.id, host.generation).await.unwrap();
+        cluster.world().sleep(240 * SECOND).await;
+        let recent = client.get_activity().await.unwrap().recent;
+        assert!(recent.migration_count == 1 && recent.peer.bytes > 0, "{recent:?}");
+        cluster.world().sleep(120 * SECOND).await;
+        assert_eq!(client.get_activity().await.unwrap().recent.migration_count, 0);
+
+        cluster.allow_lease_expiry();
+        cluster.kill_node(HOST);
+        assert_eq!(client.get_activity().await.unwrap().omitted_host_count, 1);
+    });
+}
+
+#[test]
+fn uploads_of_a_fleet_above_the_query_limit_are_those_of_its_evicting_hosts() {
+    run_cluster_of(70, async |cluster, client, id| {
+        // Other sessions occupy more hosts than one request asks.
+        for index in 0..140 {
+            let (id, size) = (format!("other-{index}").parse().unwrap(), Some(1 << 20));
+            let request =
+                CreateSession { memory_bytes: size, disk_bytes: size, ..CreateSession::new(id) };
+            client.create_session(&request).await.unwrap();
+        }
+        delay_store_transfers(cluster, 10 * SECOND);
+        client.evict_session(id, client.get_session(id).await.unwrap().epoch).await.unwrap();
+        cluster.world().sleep(SECOND).await;
+        let list = client.list_uploads(&Default::default()).await.unwrap();
+        assert!(list.is_partial && list.silent_hosts.is_empty(), "{list:?}");
+        assert!(list.uploads.iter().any(|upload| upload.session == *id), "{list:?}");
+        assert_eq!(client.get_activity().await.unwrap().omitted_host_count, 0);
     });
 }

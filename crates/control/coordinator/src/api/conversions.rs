@@ -168,7 +168,7 @@ pub(super) fn create_binding(
     })
 }
 
-pub(super) fn to_api_host(host: &Host) -> api::Host {
+pub(crate) fn to_api_host(host: &Host) -> api::Host {
     api::Host {
         id: host.id().clone(),
         incarnation: host.incarnation(),

@@ -43,7 +43,7 @@ pub(super) async fn get_session_history(
     Ok(Json(SessionHistory { events: events.into_iter().map(to_api_event).collect() }))
 }
 
-fn to_api_event(TimedEvent { unix_millis, event }: TimedEvent) -> HistoryEvent {
+fn to_api_event(TimedEvent { unix_millis, event, resume }: TimedEvent) -> HistoryEvent {
     HistoryEvent {
         time: unix_millis.and_then(|it| jiff::Timestamp::from_millisecond(it).ok()),
         log_index: event.index.0,
@@ -53,6 +53,8 @@ fn to_api_event(TimedEvent { unix_millis, event }: TimedEvent) -> HistoryEvent {
         rollback_required: event.is_rollback_required,
         host: event.host,
         rejection: event.rejection.map(String::from),
+        resume_millis: resume.map(|timing| timing.total_millis),
+        drain_wait_millis: resume.map_or(0, |timing| timing.drain_wait_millis),
     }
 }
 
@@ -67,13 +69,16 @@ pub(super) async fn get_overview(
     let _permit = node.admission.operator_requests.admit_request()?;
     let mut durations = Vec::new();
     let mut complete_count = 0;
+    let get_url = |id| node.config.replica.peers[&id].clone();
     let to_api_replica = |(id, reply)| match reply {
         Ok((status, RecentResumes { durations: recent_durations, is_complete })) => {
             durations.extend(recent_durations);
             complete_count += usize::from(is_complete);
-            Replica { id, status: Some(status), error: None }
+            Replica { id, url: get_url(id), status: Some(status), error: None }
         }
-        Err(error) => Replica { id, status: None, error: Some(format!("{error}")) },
+        Err(error) => {
+            Replica { id, url: get_url(id), status: None, error: Some(format!("{error}")) }
+        }
     };
     let replicas =
         query_replicas(&node, &GetStatus).await.into_iter().map(to_api_replica).collect();

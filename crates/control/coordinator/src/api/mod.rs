@@ -1,6 +1,7 @@
 //! The public HTTP API.
 
 pub(crate) mod access;
+mod activity;
 pub(crate) mod admission;
 mod binding_probe;
 mod capacity;
@@ -14,7 +15,7 @@ mod hosts;
 mod inspection;
 mod migration;
 mod network;
-mod problems;
+pub(crate) mod problems;
 mod resume;
 mod rollbacks;
 pub(crate) mod scope;
@@ -60,6 +61,7 @@ use crate::node::Node;
         hosts::confirm_host_lost, hosts::remove_host, cluster::list_templates, cluster::add_template, cluster::update_tags,
         cluster::get_cluster, fleet::export_backup, fleet::compare_vms, fleet::verify_host,
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
+        activity::get_activity,
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
         tenants::get_own_tenant, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
         tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
@@ -111,6 +113,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/sessions/{id}/migrate", post(migration::migrate_session))
+        .route("/v1/activity", get(activity::get_activity))
         .route("/v1/uploads", get(uploads::list_uploads))
         .route("/v1/store", get(store::get_store_status))
         .route("/v1/store/seal", post(store::seal_timeline))

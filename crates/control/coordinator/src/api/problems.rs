@@ -1,6 +1,8 @@
 //! What is wrong with the cluster. `fleet status` and the dashboard only show this list.
 
-use sandplane_lifecycle::{ClusterState, HostHealth, HostState, RecoveryPhase};
+use std::collections::BTreeMap;
+
+use sandplane_lifecycle::{ClusterState, HostHealth, HostState, RecoveryPhase, Zone};
 use sandplane_protocol::api::Host;
 use sandplane_protocol::inspection::{Overview, Problem, ReplicaStatus, Severity};
 
@@ -60,17 +62,13 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
             format!("{count} replicas cannot use the object store; their logs give the cause"),
         ));
     }
-    // One replica that hears from nobody lags although the archive advances.
-    let statuses = overview.replicas.iter().filter_map(|replica| replica.status);
-    let lag_millis =
-        statuses.filter(|status| status.is_ready).map(|status| status.archive_lag_millis).min();
     if count_replicas(|status| status.is_ready && status.is_store_sealed) > 0 {
         problems.push(Problem::error(
             "store_sealed",
             "the bucket is sealed for a move, so nothing is saved, created or deleted; finish the \
              move with `fleet store open`",
         ));
-    } else if let Some(lag_millis @ MAX_ARCHIVE_LAG_MILLIS..) = lag_millis {
+    } else if let Some(lag_millis @ MAX_ARCHIVE_LAG_MILLIS..) = overview.get_archive_lag_millis() {
         problems.push(Problem::error(
             "archive_lagging",
             format!(
@@ -132,11 +130,34 @@ fn list_host_problems(hosts: &[Host]) -> Vec<Problem> {
             format!("no heartbeat from {names}; start their agents, or drain those that are gone"),
         ));
     }
+    for zone in list_silent_zones(hosts) {
+        problems.push(Problem::error(
+            "zone_silent",
+            format!(
+                "no heartbeat from any host of zone {zone}; only if its machines are powered off, \
+                 `fleet confirm-lost --zone {zone}` ends the wait of their sessions"
+            ),
+        ));
+    }
     for &health in HostHealth::ALL.iter().filter(|&&health| health != HostHealth::Healthy) {
         let names = describe_hosts(hosts, |host| is_live(host) && host.faults.contains(&health));
         problems.extend(names.map(|names| describe_health(health, &names)));
     }
     problems
+}
+
+/// Returns the zones without a live host, in which a host that may have VMs is not lost yet.
+pub(crate) fn list_silent_zones(hosts: &[Host]) -> Vec<&Zone> {
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    for host in hosts {
+        if let Some(zone) = &host.zone {
+            zones.entry(zone).or_default().push(host);
+        }
+    }
+    let is_awaited = |host: &&Host| is_unexpectedly_silent(host) && host.state != HostState::Lost;
+    zones
+        .retain(|_, hosts| !hosts.iter().any(|host| is_live(host)) && hosts.iter().any(is_awaited));
+    zones.into_keys().collect()
 }
 
 fn describe_health(health: HostHealth, names: &str) -> Problem {
@@ -160,10 +181,13 @@ fn is_unexpectedly_silent(host: &Host) -> bool {
     !is_live(host) && !may_be_off
 }
 
-/// Returns the number of matching hosts and the first of their ids, unless there is none.
 fn describe_hosts(hosts: &[Host], predicate: impl Fn(&Host) -> bool) -> Option<String> {
-    let mut ids =
-        Vec::from_iter(hosts.iter().filter(|host| predicate(host)).map(|host| host.id.as_str()));
+    let matches = hosts.iter().filter(|host| predicate(host));
+    describe_host_ids(matches.map(|host| host.id.as_str()).collect())
+}
+
+/// Returns the number of `ids` and the first of them, unless there is none.
+pub(super) fn describe_host_ids(mut ids: Vec<&str>) -> Option<String> {
     let count = ids.len();
     if count > MAX_NAMED_HOST_COUNT {
         ids.splice(MAX_NAMED_HOST_COUNT.., ["..."]);

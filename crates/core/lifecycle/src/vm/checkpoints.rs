@@ -230,6 +230,13 @@ impl VmMachine {
         (self.intent() != Some(Intent::Retire)).then_some(self.checkpoints.clean_at)
     }
 
+    /// Returns whether a write has been unsaved for longer than the VM's `max_unsaved_age`.
+    pub fn is_save_overdue(&self, host: &HostView) -> bool {
+        let oldest_write = self.get_unsaved_since().and(self.checkpoints.unsaved_use_since);
+        (self.get_age_bound(host).zip(oldest_write))
+            .is_some_and(|(bound, time)| host.now - time > bound.max_age)
+    }
+
     /// Returns whether the VM may hold unsaved writes from before the agent's start.
     pub fn may_have_inherited_writes(&self) -> bool {
         (self.was_listed || self.was_found) && !self.checkpoints.is_clean_time_verified

@@ -1,5 +1,6 @@
 //! The agent's metrics, read at the time of each scrape.
 
+pub(crate) mod activity;
 pub(crate) mod migrations;
 pub(crate) mod restores;
 pub(crate) mod unsaved_age;

@@ -65,6 +65,15 @@ impl Host {
     pub(crate) fn record_phase(&self, phase: RestorePhase, started_at: Instant) {
         let elapsed = self.runtime.now() - started_at;
         self.restore_metrics.0[phase as usize].observe(elapsed.as_secs_f64());
+        let mut totals = self.activity.totals.lock();
+        let source = match phase {
+            RestorePhase::CacheFault => &mut totals.cache,
+            RestorePhase::PeerFault => &mut totals.peer,
+            RestorePhase::StoreFault => &mut totals.store,
+            _ => return,
+        };
+        source.fault_count += 1;
+        source.fault_wait_micros += elapsed.as_micros() as u64;
     }
 }
 

@@ -29,7 +29,12 @@ pub(super) fn compute_max_age(
     ages.max().unwrap_or_default()
 }
 
-/// Reads the predecessor's time, and then keeps the file current.
+pub(super) fn count_overdue_vms(host: &Host, state: &HostState) -> u64 {
+    let view = host.create_view(state);
+    state.vms.values().filter(|slot| slot.machine.lock().is_save_overdue(&view)).count() as u64
+}
+
+/// Reads the predecessor's time, and then keeps the file and the samples of the host's activity current.
 pub(crate) async fn record_clean_times(host: Arc<Host>, disk: Arc<dyn Disk>) {
     if let Ok(data) = disk.read_file_at(FILE_NAME, 0, size_of::<u64>()).await
         && let Some(nanos) = data.first_chunk().copied().map(u64::from_le_bytes)
@@ -38,6 +43,7 @@ pub(crate) async fn record_clean_times(host: Arc<Host>, disk: Arc<dyn Disk>) {
         host.inherited_clean_time.get_or_init(|| Instant::from_nanos(nanos));
     }
     loop {
+        super::activity::record_sample(&host);
         let now = host.runtime.now();
         let age = compute_max_age(&host, &host.state.lock(), VmMachine::get_clean_time);
         let data = now.saturating_sub(age).as_nanos().max(1).to_le_bytes().to_vec().into();

@@ -6,7 +6,7 @@ use prometheus_client::registry::Registry;
 use sandplane_lifecycle::{Instant, VmMachine};
 use sandplane_protocol::node::UploadProgress;
 
-use super::unsaved_age::compute_max_age;
+use super::unsaved_age::{compute_max_age, count_overdue_vms};
 use crate::host::{Host, HostState};
 
 /// Creates the histogram of `forced_eviction_pause_seconds`: 25 ms to 410 s.
@@ -30,6 +30,11 @@ pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, stat
         "unsaved_age_seconds",
         "Upper bound on the age of the oldest known write that no saved snapshot holds",
         ConstGauge::new(unsaved_age.as_secs_f64()),
+    );
+    registry.register(
+        "overdue_vms",
+        "VMs with a write that has been unsaved for longer than their max_unsaved_age",
+        ConstGauge::new(count_overdue_vms(host, state)),
     );
     registry.register(
         "upload_window",

@@ -37,7 +37,10 @@ pub(crate) struct FleetArguments {
 
 #[derive(Subcommand)]
 enum FleetCommand {
-    /// Show session and host counts, replicas and resume times. Exits with 1 without a quorum
+    /// Show sessions, hosts, zones, resumes, migrations, unsaved work and replicas
+    ///
+    /// Problems go to standard error, and the exit code is 1 if one is an error, such as a lost quorum,
+    /// a silent host or a failing store. `--json` prints `GET /v1/overview`, and asks no host.
     Status,
     /// List all hosts
     Hosts,
@@ -47,11 +50,11 @@ enum FleetCommand {
         #[arg(long)]
         host: Option<HostId>,
     },
-    /// Evict every VM of a host, and place no more on it
+    /// Migrate a host's busy VMs, evict the others, and place no more on it
     Drain {
         #[command(flatten)]
         target: Target,
-        /// Wait until all of its VMs are saved and destroyed
+        /// Wait until it has no VM, and its disk holds nothing that is needed
         #[arg(long)]
         wait: bool,
     },

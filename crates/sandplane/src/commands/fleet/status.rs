@@ -1,18 +1,36 @@
 //! `sandplane fleet status`.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::ensure;
+use bytesize::ByteSize;
 use sandplane_client::Client;
 use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_protocol::activity::{Activity, ActivityCounts, SourceCounts};
 use sandplane_protocol::inspection::{Overview, Replica, Severity};
+use tokio::time::timeout;
 
 use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic};
 
+/// The status is needed most when requests fail, so it does not wait long for the hosts' figures.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
     let overview = client.get_overview().await?;
+    let activity = match format.is_json() || overview.is_stale {
+        true => None,
+        false => timeout(ACTIVITY_TIMEOUT, client.get_activity()).await.ok().and_then(Result::ok),
+    };
     // A failure outranks a closed standard output, which exits with 0.
-    let printed = format.print_result(&overview, format_overview(&overview));
+    let printed = format.print_result(&overview, format_overview(&overview, activity.as_ref()));
     let list_messages = |severity| {
-        let problems = overview.problems.iter().filter(|problem| problem.severity == severity);
+        let host_problems = activity.iter().flat_map(|activity| &activity.problems);
+        let problems = overview
+            .problems
+            .iter()
+            .chain(host_problems)
+            .filter(|problem| problem.severity == severity);
         Vec::from_iter(problems.map(|problem| problem.message.as_str()))
     };
     for message in list_messages(Severity::Warning) {
@@ -23,7 +41,7 @@ pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow
     printed
 }
 
-fn format_overview(overview: &Overview) -> String {
+fn format_overview(overview: &Overview, activity: Option<&Activity>) -> String {
     let sessions = overview.sessions.iter().map(|(state, count)| match state {
         SessionState::Dead => format!("{count} {state} ({} deleted)", overview.deleted_count),
         _ => format!("{count} {state}"),
@@ -36,11 +54,14 @@ fn format_overview(overview: &Overview) -> String {
         format!("{}, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms", it.count)
     });
     format!(
-        "Sessions: {}; {} need a rollback\nHosts: {}\nResumes in the last 5 minutes: {resumes}{}\n\n{}",
+        "Sessions: {}; {} need a rollback\nHosts: {}\n{}Resumes in the last 5 minutes: {resumes}{}\n{}\nArchive lag: {}\n\n{}",
         sessions.collect::<Vec<_>>().join(", "),
         overview.rollback_required_count,
         hosts.collect::<Vec<_>>().join(", "),
+        format_zones(overview),
         if overview.are_resumes_partial { " (may be incomplete)" } else { "" },
+        activity.map_or("Reads, migrations and unsaved work: unknown".to_owned(), format_activity),
+        overview.get_archive_lag_millis().map_or("unknown".to_owned(), |lag| format!("{lag} ms")),
         format_table(
             ["REPLICA", "TERM", "APPLIED", "STATE"],
             overview.replicas.iter().map(format_replica)
@@ -48,7 +69,43 @@ fn format_overview(overview: &Overview) -> String {
     )
 }
 
-fn format_replica(Replica { id, status, error }: &Replica) -> [String; 4] {
+/// Returns a line with the ready hosts of each zone, or nothing if no host has a zone.
+fn format_zones(overview: &Overview) -> String {
+    let mut counts = BTreeMap::<_, (usize, usize)>::new();
+    for host in &overview.hosts {
+        if let Some(zone) = &host.zone {
+            let (ready_count, host_count) = counts.entry(zone).or_default();
+            *ready_count += usize::from(host.state == HostState::Ready);
+            *host_count += 1;
+        }
+    }
+    let zones = counts.iter().map(|(zone, (ready, all))| format!("{ready} of {all} in {zone}"));
+    let zones = Vec::from_iter(zones).join(", ");
+    if zones.is_empty() { zones } else { format!("Ready hosts by zone: {zones}\n") }
+}
+
+fn format_activity(activity: &Activity) -> String {
+    let ActivityCounts { cache, peer, store, migration_count } = activity.recent;
+    let [cache, peer, store] =
+        [cache, peer, store].map(|SourceCounts { bytes, fault_count, .. }| {
+            format!("{} ({fault_count} page faults)", ByteSize(bytes))
+        });
+    let oldest_write = activity.unsaved_age_host.as_ref().map_or("none".to_owned(), |host| {
+        format!("{:.0} s on {host}", activity.unsaved_age_seconds)
+    });
+    let omission = match activity.omitted_host_count {
+        0 => String::new(),
+        count => format!("\nHosts that the last three lines omit: {count}"),
+    };
+    format!(
+        "Reads in the last 5 minutes: cache {cache}, peers {peer}, store {store}\n\
+         Migrations: {} in progress, {migration_count} in the last 5 minutes\n\
+         Oldest unsaved write: {oldest_write}{omission}",
+        activity.migrating_count,
+    )
+}
+
+fn format_replica(Replica { id, status, error, .. }: &Replica) -> [String; 4] {
     let state = match status {
         Some(status) if !status.is_ready => "not ready".to_owned(),
         Some(status) if status.is_leader => "leader".to_owned(),

@@ -220,7 +220,8 @@ impl Scenario {
             };
             cluster.world().sleep(self.get_effect_time(entry)).await;
             let name = entry.action.as_str();
-            let details = count.map_or(name.to_owned(), |count| format!("{name}: count = {count}"));
+            let label = name.replace('_', " ");
+            let details = count.map_or(label.clone(), |count| format!("{label} of {count}"));
             cluster.monitor().annotate(name, duration, details);
         };
         let races = self.settings.races.iter().enumerate();

@@ -10,7 +10,8 @@ const SIZE: (u32, u32) = (1000, 240);
 const FONT: (&str, u32) = ("sans-serif", 15);
 const LABEL_WIDTH: u32 = 70;
 const GRID_COLOR: RGBColor = RGBColor(232, 232, 232);
-const BAR_HEIGHT: u32 = 22;
+const ROW_HEIGHT: u32 = 26;
+const MARK_COLOR: RGBAColor = RGBAColor(0, 0, 0, 0.07);
 
 /// The Okabe-Ito palette, whose colors differ under color blindness too.
 pub(super) const COLORS: [RGBColor; 7] = [
@@ -46,28 +47,40 @@ pub(super) fn format_number(value: f64) -> String {
     format!("{value:.3}").trim_end_matches('0').trim_end_matches('.').to_owned()
 }
 
-/// Draws `series` as lines over the times in `seconds`.
-pub(super) fn draw_lines(seconds: Range<f64>, axis: Axis, series: &[Series]) -> ChartResult {
+/// Draws `series` as lines over the times in `seconds`, and shades the times in `marks`.
+pub(super) fn draw_lines(
+    seconds: Range<f64>,
+    axis: Axis,
+    series: &[Series],
+    marks: &[Range<f64>],
+) -> ChartResult {
     let values = series.iter().flat_map(|it| &it.points).map(|&(_, value)| value);
     let values = values.filter(|&value| value > 0.0);
     let max = values.clone().reduce(f64::max).unwrap_or(1.0);
     match axis {
-        Axis::Linear => draw_on_axis(seconds, 0.0..max * 1.05, 0.0, series),
+        Axis::Linear => draw_on_axis(seconds, 0.0..max * 1.05, 0.0..max * 1.05, series, marks),
         Axis::Logarithmic => {
             let min = 10_f64.powf(values.fold(max, f64::min).log10().floor());
-            draw_on_axis(seconds, (min..(max * 1.5).max(min * 10.0)).log_scale(), min, series)
+            let values = min..(max * 1.5).max(min * 10.0);
+            draw_on_axis(seconds, values.clone().log_scale(), values, series, marks)
         }
     }
 }
 
-fn draw_on_axis<Y>(seconds: Range<f64>, axis: Y, min: f64, series: &[Series]) -> ChartResult
+fn draw_on_axis<Y>(
+    seconds: Range<f64>,
+    axis: Y,
+    values: Range<f64>,
+    series: &[Series],
+    marks: &[Range<f64>],
+) -> ChartResult
 where
     Y: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
 {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
-        let mut chart = create_builder(&area).build_cartesian_2d(seconds, axis)?;
+        let mut chart = create_builder(&area).build_cartesian_2d(seconds.clone(), axis)?;
         chart
             .configure_mesh()
             .light_line_style(TRANSPARENT)
@@ -77,8 +90,12 @@ where
             .x_label_formatter(&|&value| format_seconds(value))
             .y_label_formatter(&|&value| format_number(value))
             .draw()?;
+        chart.draw_series(marks.iter().map(|mark| {
+            let corners = [(mark.start, values.start), (get_bar_end(mark, &seconds), values.end)];
+            Rectangle::new(corners, MARK_COLOR.filled())
+        }))?;
         for Series { color, points, .. } in series {
-            for run in points.split(|&(_, value)| value < min) {
+            for run in points.split(|&(_, value)| value < values.start) {
                 chart.draw_series(match *run {
                     [point] => LineSeries::new([point], color.filled()).point_size(2),
                     _ => LineSeries::new(run.iter().copied(), color.stroke_width(2)),
@@ -93,9 +110,8 @@ where
 pub(super) fn draw_bars(seconds: Range<f64>, rows: &[(&str, Vec<Range<f64>>)]) -> ChartResult {
     let mut svg = String::new();
     {
-        let size = (SIZE.0, 2 * BAR_HEIGHT * rows.len() as u32 + 40);
+        let size = (SIZE.0, ROW_HEIGHT * rows.len() as u32 + 40);
         let area = SVGBackend::with_string(&mut svg, size).into_drawing_area();
-        let min_width = (seconds.end - seconds.start) / 300.0;
         let mut chart =
             create_builder(&area).build_cartesian_2d(seconds.clone(), -(rows.len() as f64)..0.0)?;
         chart
@@ -109,14 +125,20 @@ pub(super) fn draw_bars(seconds: Range<f64>, rows: &[(&str, Vec<Range<f64>>)]) -
             .draw()?;
         for (index, (name, bars)) in rows.iter().enumerate() {
             let (top, color) = (-(index as f64), COLORS[index % COLORS.len()]);
-            chart.draw_series([Text::new(name.to_string(), (seconds.start, top - 0.15), FONT)])?;
             chart.draw_series(bars.iter().map(|bar| {
-                let end = bar.end.max(bar.start + min_width).min(seconds.end);
-                Rectangle::new([(bar.start, top - 0.5), (end, top - 0.9)], color.mix(0.7).filled())
+                let corners = [(bar.start, top - 0.1), (get_bar_end(bar, &seconds), top - 0.9)];
+                Rectangle::new(corners, color.mix(0.45).filled())
             }))?;
+            let label = name.replace('_', " ");
+            chart.draw_series([Text::new(label, (seconds.start, top - 0.25), FONT)])?;
         }
     }
     Ok(svg)
+}
+
+/// Returns where `bar` ends on the axis `seconds`. An instantaneous one stays visible.
+fn get_bar_end(bar: &Range<f64>, seconds: &Range<f64>) -> f64 {
+    bar.end.max(bar.start + (seconds.end - seconds.start) / 300.0).min(seconds.end)
 }
 
 fn create_builder<'a, 'b, B: DrawingBackend>(

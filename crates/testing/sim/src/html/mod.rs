@@ -19,6 +19,8 @@ use crate::{Annotation, RunReport, Sample, Span};
 const MAX_POINT_COUNT: usize = 500;
 /// Number of time intervals for which percentiles are computed.
 const PERCENTILE_INTERVAL_COUNT: f64 = 60.0;
+/// A longer table cell is text, which may wrap.
+const MAX_FIGURE_LENGTH: usize = 24;
 
 type Rendered = Result<Markup, Box<dyn Error + Send + Sync>>;
 
@@ -71,6 +73,10 @@ pub fn render_report(
     Ok(markup.into_string())
 }
 
+fn get_time_range(Annotation { start, duration, .. }: &Annotation) -> Range<f64> {
+    start.as_secs_f64()..start.saturating_add(*duration).as_secs_f64()
+}
+
 struct Page<'a> {
     report: &'a RunReport,
     /// The time axis of every chart.
@@ -80,15 +86,17 @@ struct Page<'a> {
 impl Page<'_> {
     fn render_annotations(&self) -> Rendered {
         let mut rows = BTreeMap::<_, Vec<_>>::new();
-        for Annotation { start, duration, name, .. } in &self.report.metrics.annotations {
-            let bar = start.as_secs_f64()..start.saturating_add(*duration).as_secs_f64();
-            rows.entry(*name).or_default().push(bar);
+        for annotation in &self.report.metrics.annotations {
+            rows.entry(annotation.name).or_default().push(get_time_range(annotation));
         }
         let rows: Vec<_> = rows.into_iter().collect();
         Ok(html! {
             h2 { "Faults and waves" }
             @if rows.is_empty() { p { "None." } }
-            @else { (PreEscaped(draw_bars(self.seconds.clone(), &rows)?)) }
+            @else {
+                p { "The other charts shade these times." }
+                figure { (PreEscaped(draw_bars(self.seconds.clone(), &rows)?)) }
+            }
         })
     }
 
@@ -151,7 +159,10 @@ impl Page<'_> {
         let colors = [COLORS[3], COLORS[0], COLORS[2]];
         let series: Vec<_> = quantiles.into_iter().zip(colors).map(plot_quantile).collect();
         let count = spans.len();
-        let description = format!("{definition}, in seconds by start time. Count: {count}");
+        let max = format_number(compute_quantile(spans, 1.0).unwrap_or_default().as_secs_f64());
+        let description = format!(
+            "{definition}, in seconds by start time, on a logarithmic scale. Count: {count}, longest: {max} s"
+        );
         self.render_chart(title, &description, Axis::Logarithmic, &series)
     }
 
@@ -168,10 +179,12 @@ impl Page<'_> {
             }
             @for ResultTable { title, header, rows } in self.report.list_tables() {
                 h2 { (title) }
-                table {
+                figure { table {
                     tr { @for name in header { th { (name) } } }
-                    @for row in rows { tr { @for cell in row { td { (cell) } } } }
-                }
+                    @for row in rows {
+                        tr { @for cell in row { td.text[cell.len() > MAX_FIGURE_LENGTH] { (cell) } } }
+                    }
+                } }
             }
             @if !metrics.annotations.is_empty() {
                 h2 { "Schedule" }
@@ -193,6 +206,7 @@ impl Page<'_> {
     }
 
     fn render_chart(&self, title: &str, unit: &str, axis: Axis, series: &[Series]) -> Rendered {
+        let marks = Vec::from_iter(self.report.metrics.annotations.iter().map(get_time_range));
         Ok(html! {
             h2 { (title) }
             p { (unit) "." }
@@ -202,7 +216,7 @@ impl Page<'_> {
                     " "
                 }
             }
-            (PreEscaped(draw_lines(self.seconds.clone(), axis, series)?))
+            figure { (PreEscaped(draw_lines(self.seconds.clone(), axis, series, &marks)?)) }
         })
     }
 

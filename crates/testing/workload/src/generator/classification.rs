@@ -156,6 +156,8 @@ mod tests {
             rollback_required: false,
             host: None,
             rejection: None,
+            resume_millis: None,
+            drain_wait_millis: 0,
         };
         let events: Vec<_> =
             [(0, VmRestored, Active, 1)].iter().chain(rows).map(create_event).collect();
