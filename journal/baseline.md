@@ -105,7 +105,7 @@ disk. They communicate over loopback, and only the store limits bandwidth.
 Each workload ran three times, with `--seed 1`, `2` and `3`. A cell has the three values or their
 range. **No run has enough samples for a p99**, so the tables give the maximum, and no run includes
 a wave of thousands of evictions. No run had a miss, a wrong answer or a broken promise.
-[Workloads](../docs/testing.md#the-report) defines each kind of latency.
+[Workloads](../workloads/README.md#the-report) defines each kind of latency.
 
 | Measure | Goal | Measured | Result |
 |---|---|---|---|

@@ -112,7 +112,7 @@ merge maps each path to an entry, and writes an entry under the first path that 
 ## Entries, lenders and roots
 
 A fork's saved snapshot is at first its parent's. Its own snapshots then store only what it has changed, and name the
-[owner](../docs/storage.md#manifest) of each inherited pack. Objects stay under the keys of the session that wrote them.
+[owner](../crates/data/snapshot/README.md#manifest) of each inherited pack. Objects stay under the keys of the session that wrote them.
 
 The coordinators record each fork call and each named snapshot as an **entry**, with its children and its **lenders**: the ancestors
 whose packs it may use. The [collection](../docs/storage.md#collection) of a lender keeps what any of these roots refers to:

@@ -57,7 +57,7 @@ API promises only a 409. The tests now accept exactly those two codes for an out
 | Hedging | After twice the p90 of recent calls, between 100 and 400 ms, an unanswered request also goes to the next coordinator. The earlier attempts stay open. Once all have it, it is repeated every second, except for a checkpoint, a verification and a template's registration. A delete is repeated every 5 s, or with one URL after each sixth of its timeout if that is shorter. |
 | Budget | Hedges are limited to 20% of the calls, plus a burst of 32. Beyond that a hedge waits for a second, or for half of the call's age. |
 | `Retry-After` | Applies to its coordinator, with up to half as much again at random. A 429 also takes ten hedges from the budget, and without a budget applies to all coordinators. |
-| Connections | A connect fails after 2.5 s, or later on a link that was [measured to be slower](../docs/testing.md#the-local-store), and the request then counts as not sent. An idle connection is kept for 50 s, or for 20 s once its peer is unreachable. |
+| Connections | A connect fails after 2.5 s, or later on a link that was [measured to be slower](../crates/testing/local-store/README.md#the-local-store), and the request then counts as not sent. An idle connection is kept for 50 s, or for 20 s once its peer is unreachable. |
 | Backups | Only the wait for the response's head is hedged. The body may take 15 minutes, and starts again on the next coordinator after 30 s without data. |
 
 `open_guest(id)`: Caches the binding, and resumes when the host rejects it or cannot be reached. While a resume is slow it reads the session every 5 s, and uses that binding if the guest answers `GET status` under it. Rolls back only under the session's [policy](../docs/sandboxes.md#rollbacks). While neither it nor the coordinators can reach the host, it holds a request back. If the host is silent for 2.5 s and the session has left it or is `unreachable`, the request fails with an unknown outcome before its timeout of 60 s.

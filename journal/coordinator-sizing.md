@@ -89,7 +89,7 @@ and no template, and gets a request every 20 s. Evictions are requests instead o
 So this measures the control plane, not data transfer. Resumes are not pinned, so placement prefers the
 host that has the session cached.
 
-A second `bench` raced 64 clients with [random operations](../docs/testing.md#random-operations) on 96
+A second `bench` raced 64 clients with [random operations](../workloads/README.md#random-operations) on 96
 sessions from second 54 on. The checkers found **no violation** in 2,038,261 requests with 878,205 verified
 answers, and 10,096 sessions were compared in full. No lease expired, and nothing was rolled back.
 

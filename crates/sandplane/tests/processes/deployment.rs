@@ -1,4 +1,4 @@
-//! The example files in `deploy/` match the binary.
+//! The example files in `deploy/` and the manual match the binary.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -128,4 +128,29 @@ async fn host_without_limits_admits_no_vm_that_exceeds_the_machine() {
         assert!(admitted_bytes < system.total_memory(), "the VMs exceed the machine's memory");
     };
     assert!(error.contains("no_capacity"), "{error}");
+}
+
+fn read_manual_page(name: &str) -> String {
+    fs::read_to_string(get_example_path("../docs").join(name)).unwrap()
+}
+
+#[tokio::test]
+async fn manual_names_every_route() {
+    let cluster = TestCluster::start_with(|options| options.host_count = 1).await;
+    let response = cluster.call_api("GET /openapi.json", "").await;
+    let document: serde_json::Value = serde_json::from_slice(response.body()).unwrap();
+    let manual = ["api.md", "deploy.md"].map(read_manual_page).concat();
+    let mut paths = Vec::from_iter(document["paths"].as_object().unwrap().keys());
+    assert!(!paths.is_empty());
+    paths.retain(|path| !['`', '?'].iter().any(|end| manual.contains(&format!("{path}{end}"))));
+    assert!(paths.is_empty(), "docs/api.md lacks the routes {paths:?}");
+}
+
+#[test]
+fn runbook_has_a_section_for_exactly_the_shipped_alerts() {
+    let rules = fs::read_to_string(get_example_path("alerts.yml")).unwrap();
+    let runbook = read_manual_page("runbook.md");
+    let alerts = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: Sandplane"));
+    let sections = runbook.lines().filter_map(|line| line.strip_prefix("### Sandplane"));
+    assert_eq!(Vec::from_iter(alerts), Vec::from_iter(sections));
 }

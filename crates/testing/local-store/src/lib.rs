@@ -1,5 +1,5 @@
 //! A local S3 service with durable atomic PUTs, whose bandwidth, latency and faults can be changed
-//! while it runs. `docs/testing.md#the-local-store` is its manual.
+//! while it runs. The crate's `README.md` is its manual.
 
 #![allow(
     clippy::disallowed_methods,

@@ -2,7 +2,7 @@
 //!
 //! [`run_workload`] runs a [`file::Workload`] in an [`Environment`]. Every request of a load goes
 //! through a [`Recorder`], which checks it against the promises as it completes and can write the
-//! history to a file for [`check_history`]. `docs/testing.md#the-workload-file` is the manual.
+//! history to a file for [`check_history`]. `workloads/README.md` is the manual.
 
 mod audit;
 mod capture;

@@ -36,7 +36,7 @@ use crate::signals::StopSignals;
 #[derive(clap::Args)]
 #[command(after_help = "Without --cluster or --coordinators, it starts a cluster in $TMPDIR, \
                         or else in /dev/shm or /tmp, and removes it afterwards. \
-                        docs/testing.md#the-workload-file describes the file.")]
+                        workloads/README.md describes the file.")]
 pub(crate) struct BenchArguments {
     /// The workload file
     #[arg(long, value_name = "FILE")]

@@ -1,4 +1,4 @@
-//! The workload file. `docs/testing.md#the-workload-file` is its manual.
+//! The workload file. `workloads/README.md` is its manual.
 
 mod class;
 #[cfg(test)]
