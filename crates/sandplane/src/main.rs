@@ -27,11 +27,12 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 
+use crate::commands::{
+    batch, coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, tenant,
+    token,
+};
 #[cfg(feature = "tools")]
 use crate::commands::{bench, chaos, check, load, sim};
-use crate::commands::{
-    coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, tenant, token,
-};
 use crate::logging::LogArguments;
 
 #[global_allocator]
@@ -79,6 +80,8 @@ enum Command {
     Dev(dev::DevArguments),
     /// Create, fork, inspect, evict and resume sessions, and read and write their guests
     Session(session::SessionArguments),
+    /// Create, evict and delete many sessions at once
+    Batch(batch::BatchArguments),
     /// Create, list and delete named snapshots, from which sessions can start
     Snapshot(snapshot::SnapshotArguments),
     /// Inspect and drain hosts, back up and verify the cluster, and throttle the local store
@@ -136,6 +139,7 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Dev(arguments) => run(Box::pin(dev::run_dev(arguments, &cli.log))),
         Command::Snapshot(arguments) => run(Box::pin(snapshot::run_snapshot_command(arguments))),
         Command::Session(arguments) => run(Box::pin(session::run_session_command(arguments))),
+        Command::Batch(arguments) => run(Box::pin(batch::run_batch_command(arguments))),
         Command::Fleet(arguments) => run(Box::pin(fleet::run_fleet_command(arguments))),
         Command::Template(arguments) => run(Box::pin(template::run_template_command(arguments))),
         Command::Tenant(arguments) => run(Box::pin(tenant::run_tenant_command(arguments))),

@@ -8,7 +8,8 @@ use futures::future;
 use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError};
 use sandplane_lifecycle::{
-    ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, Refusal, Term,
+    ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, PriorityClass, Refusal,
+    SessionCommand, Term,
 };
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
@@ -16,6 +17,7 @@ use sandplane_runtime::{Disk, Runtime};
 use sandplane_scheduler::Scheduler;
 
 use crate::archive_progress::ArchiveProgress;
+use crate::backlog::{CommandKind, CommitBacklog, OpenCommand};
 use crate::changes::Changes;
 use crate::log_comparison::LogComparison;
 use crate::state_machine::ReplicatedState;
@@ -35,6 +37,7 @@ pub(crate) struct ClusterHandle {
     pub(crate) changes: Arc<Changes>,
     /// Lock order: the state, then this.
     scheduler: Mutex<Scheduler>,
+    backlog: CommitBacklog,
     pub(crate) archive: ArchiveProgress,
     pub(crate) log_comparison: LogComparison,
 }
@@ -44,6 +47,7 @@ impl ClusterHandle {
         mut config: CoordinatorConfig,
         runtime: Runtime,
         disk: Arc<dyn Disk>,
+        backlog: CommitBacklog,
     ) -> Result<Self, StartError> {
         let changes = Arc::new(Changes::new(&config.replica));
         let (recorder, clock) = (changes.clone(), runtime.clone());
@@ -54,6 +58,7 @@ impl ClusterHandle {
         let scheduler = Mutex::new(Scheduler::new(runtime.random_u64()));
         Ok(Self {
             scheduler,
+            backlog,
             config,
             runtime,
             replica,
@@ -126,6 +131,7 @@ impl ClusterHandle {
         before_wait: impl FnOnce(),
     ) -> Result<Outcome, ApiError> {
         self.wait_for_comparison(&command).await?;
+        let open_command = self.admit_command(&command)?;
         let archived_index = self.archive.get_index();
         self.read(|state| {
             self.scheduler.lock().add_candidates(state, archived_index, &mut command)
@@ -134,7 +140,11 @@ impl ClusterHandle {
         // A recovery archives its result before the cluster serves.
         let is_archiving =
             |state: &ClusterState| state.has_version5_rules() && state.recovery_phase().is_none();
-        match self.replica.propose(command).await? {
+        let outcome = self.replica.propose(command).await?;
+        if let Some(open_command) = open_command {
+            open_command.record_commit(self.runtime.now());
+        }
+        match outcome {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             Ok(accepted) if delays_reply && self.read(is_archiving) => {
                 before_wait();
@@ -142,6 +152,20 @@ impl ClusterHandle {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Adds a client's command to the backlog, or gives `overloaded`.
+    fn admit_command(&self, command: &Command) -> Result<Option<OpenCommand<'_>>, ApiError> {
+        let Some(kind) = CommandKind::from_command(command) else { return Ok(None) };
+        let start_priority = match command {
+            Command::Session(SessionCommand::Create(request, _)) => Some(request.priority),
+            Command::Session(SessionCommand::Resume(id, ..)) => {
+                self.read(|state| Some(state.get_session(id)?.get_priority()))
+            }
+            _ => None,
+        };
+        let is_batch_start = start_priority == Some(PriorityClass::Batch);
+        self.backlog.admit_command(kind, is_batch_start, self.runtime.now()).map(Some)
     }
 
     /// Waits until the command at `index` is archived. Fails after `timeout` without a new segment.

@@ -6,6 +6,7 @@
 
 mod api;
 mod archive_progress;
+mod backlog;
 mod changes;
 mod controllers;
 mod dashboard;

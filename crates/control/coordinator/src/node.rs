@@ -14,6 +14,7 @@ use sandplane_snapshot::SnapshotEngine;
 
 use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
+use crate::backlog::CommitBacklog;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::leases::{LeaseController, Leases};
 use crate::controllers::pressure::CapacityQueue;
@@ -51,8 +52,10 @@ impl Node {
     ) -> Result<Self, StartError> {
         let backup = config.replica.backup.take().map(mark_backup_for_recovery).transpose();
         config.replica.backup = backup.map_err(StartError::Backup)?;
+        let admission = Admission::new(&config);
+        let backlog = CommitBacklog::new(admission.get_backlog_refusal_count());
         Ok(Self {
-            admission: Admission::new(&config),
+            admission,
             engine: OnceLock::new(),
             archived_log: OnceLock::new(),
             host_streams: HostStreams::new(),
@@ -62,7 +65,7 @@ impl Node {
             capacity_queue: CapacityQueue::default(),
             recovery: RecoveryState::default(),
             peer_reader: PeerReader::default(),
-            cluster: ClusterHandle::start(config, runtime, disk).await?,
+            cluster: ClusterHandle::start(config, runtime, disk, backlog).await?,
         })
     }
 

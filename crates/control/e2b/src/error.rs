@@ -5,8 +5,8 @@
 
 use axum::Json;
 use axum::response::IntoResponse;
-use http::StatusCode;
-use sandplane_client::{Cause, ClientError};
+use http::{StatusCode, header};
+use sandplane_client::{Cause, ClientError, Outcome};
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
@@ -40,6 +40,12 @@ pub(crate) enum E2bError {
 impl From<ClientError> for E2bError {
     fn from(error: ClientError) -> Self {
         let code = match &error.cause {
+            // A 429 invites a repeat, and an earlier attempt may have been applied.
+            Cause::Api(ApiError { code: ErrorCode::Overloaded, .. })
+                if error.outcome == Outcome::Unknown =>
+            {
+                ErrorCode::Unavailable
+            }
             Cause::Api(error) => error.code,
             _ => ErrorCode::Unavailable,
         };
@@ -91,6 +97,25 @@ impl IntoResponse for E2bError {
         let body = json!({ "code": status.as_u16(), "message": self.to_string(), "error_code": error_code });
         // The adapter has already retried, and the SDK's repeat of a create could make two sandboxes.
         let no_retry = status.is_server_error().then_some([("should-retry", "false")]);
-        (status, no_retry, Json(body)).into_response()
+        let is_overloaded =
+            matches!(self, Self::Native(ApiError { code: ErrorCode::Overloaded, .. }));
+        let retry_after = is_overloaded.then_some([(header::RETRY_AFTER, "1")]);
+        (status, no_retry, retry_after, Json(body)).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_invites_a_repeat_only_if_nothing_was_applied() {
+        let create_response = |outcome| {
+            let cause = Cause::Api(ErrorCode::Overloaded.with_message("the queue is full"));
+            let response = E2bError::from(ClientError { cause, outcome }).into_response();
+            (response.status().as_u16(), response.headers().contains_key(header::RETRY_AFTER))
+        };
+        assert_eq!(create_response(Outcome::NotApplied), (429, true));
+        assert_eq!(create_response(Outcome::Unknown), (503, false));
     }
 }

@@ -73,11 +73,19 @@ impl Client {
             Ok(require_success(result?)?)
         };
         let response = self.run_attempts(&create.method, Latency::Restore, send_attempt).await?;
-        let session: Session = decode_json(response)?;
-        if session.binding.is_some() || !is_interrupted.load(Ordering::Relaxed) {
+        self.finish_create(decode_json(response)?, is_interrupted.load(Ordering::Relaxed)).await
+    }
+
+    /// Resumes `session` if it has no binding, and an attempt of its create got `create_interrupted`.
+    pub(crate) async fn finish_create(
+        &self,
+        session: Session,
+        was_interrupted: bool,
+    ) -> Result<Session, ClientError> {
+        if session.binding.is_some() || !was_interrupted {
             return Ok(session);
         }
-        let result = self.resume_session(&request.id, &ResumeSession::default()).await;
+        let result = self.resume_session(&session.id, &ResumeSession::default()).await;
         // The create has been applied, whatever the resume's error says.
         result.map_err(|error| error.with_outcome(Outcome::Unknown))
     }

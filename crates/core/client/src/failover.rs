@@ -34,15 +34,23 @@ pub(crate) enum Latency {
     Restore,
     /// A transfer of a whole snapshot, which each repeat can start again.
     Transfer,
+    /// Up to a thousand requests, which each repeat commits again.
+    Batch,
 }
 
 /// The hedging state of each [`Latency`].
-pub(crate) struct HedgePolicies([HedgePolicy; 4]);
+pub(crate) struct HedgePolicies([HedgePolicy; 5]);
 
 impl HedgePolicies {
     pub(crate) fn new(config: &ClientConfig) -> Self {
         let coordinator_count = config.coordinator_urls.len();
-        let latencies = [Latency::Consensus, Latency::Store, Latency::Restore, Latency::Transfer];
+        let latencies = [
+            Latency::Consensus,
+            Latency::Store,
+            Latency::Restore,
+            Latency::Transfer,
+            Latency::Batch,
+        ];
         Self(latencies.map(|latency| {
             let defaults = HedgeConfig::default();
             let replaces_attempts = latency != Latency::Transfer;
@@ -64,6 +72,11 @@ impl HedgePolicies {
                     hedge_config.min_delay = hedge_config.repeat_delay.min(interval);
                     hedge_config.max_delay = hedge_config.min_delay;
                 }
+            }
+            if latency == Latency::Batch {
+                hedge_config.min_delay = config.attempt_timeout;
+                hedge_config.max_delay = config.attempt_timeout;
+                hedge_config.replaces_attempts = false;
             }
             HedgePolicy::new(hedge_config)
         }))
@@ -123,7 +136,7 @@ impl Client {
         let (timeout, attempt_timeout) = match latency {
             Latency::Consensus => (config.timeout, config.attempt_timeout),
             Latency::Store => (config.timeout, config.timeout),
-            Latency::Restore | Latency::Transfer => (
+            Latency::Restore | Latency::Transfer | Latency::Batch => (
                 config.transfer_timeout,
                 config.attempt_timeout.saturating_mul(TRANSFER_ATTEMPT_FACTOR),
             ),

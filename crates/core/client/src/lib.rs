@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod batch;
 mod catalog;
 mod client;
 mod config;

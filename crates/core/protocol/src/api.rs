@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Token;
+pub use crate::batch::*;
 pub use crate::catalog::*;
 pub use crate::tenants::*;
 

@@ -3,6 +3,7 @@
 pub mod activity;
 pub mod api;
 mod auth;
+mod batch;
 mod binding_token;
 mod catalog;
 mod error;

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+pub(crate) mod batch;
 #[cfg(feature = "tools")]
 pub(crate) mod bench;
 mod capacity;

@@ -46,33 +46,8 @@ enum SessionCommand {
     Create {
         /// The session's id [default: random]
         id: Option<SessionId>,
-        /// Base image [default: all zeros]
-        #[arg(long, value_name = "NAME[:TAG]")]
-        template: Option<TaggedName>,
-        /// Start from this named snapshot
-        #[arg(long, value_name = "NAME", conflicts_with = "template")]
-        snapshot: Option<SnapshotName>,
-        /// Memory size [default: the template's, or 2GiB]
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-        memory: Option<u64>,
-        /// Disk size [default: the template's, or 10GiB]
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-        disk: Option<u64>,
-        /// A label; may be repeated
-        #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
-        metadata: Vec<(String, String)>,
-        /// Save each write within this time while the sandbox is in use; 0s for no bound [default: the
-        /// hosts']
-        #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
-        max_unsaved_age: Option<u64>,
-        /// `automatic` accepts in advance the loss of unsaved writes if the VM is lost [default: manual]
-        #[arg(long, value_name = "POLICY", value_parser = parse_rollback_policy())]
-        rollback_policy: Option<RollbackPolicy>,
-        /// `batch` yields to other sessions under load [default: the key's, or interactive]
-        #[arg(long, value_name = "CLASS", value_parser = parse_priority)]
-        priority: Option<PriorityClass>,
         #[command(flatten)]
-        network: PolicyArguments,
+        options: CreateOptions,
     },
     /// Replace the conditions under which an idle session is deleted; without flags, it never is
     SetExpiry {
@@ -185,6 +160,55 @@ enum SessionCommand {
 }
 
 #[derive(Args)]
+pub(super) struct CreateOptions {
+    /// Base image [default: all zeros]
+    #[arg(long, value_name = "NAME[:TAG]")]
+    template: Option<TaggedName>,
+    /// Start from this named snapshot
+    #[arg(long, value_name = "NAME", conflicts_with = "template")]
+    snapshot: Option<SnapshotName>,
+    /// Memory size [default: the template's, or 2GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Disk size [default: the template's, or 10GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    disk: Option<u64>,
+    /// A label; may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
+    metadata: Vec<(String, String)>,
+    /// Save each write within this time while the sandbox is in use; 0s for no bound [default: the
+    /// hosts']
+    #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
+    max_unsaved_age: Option<u64>,
+    /// `automatic` accepts in advance the loss of unsaved writes if the VM is lost [default: manual]
+    #[arg(long, value_name = "POLICY", value_parser = parse_rollback_policy())]
+    rollback_policy: Option<RollbackPolicy>,
+    /// `batch` yields to other sessions under load [default: the key's, or interactive]
+    #[arg(long, value_name = "CLASS", value_parser = parse_priority)]
+    priority: Option<PriorityClass>,
+    #[command(flatten)]
+    network: PolicyArguments,
+}
+
+impl CreateOptions {
+    pub(super) fn into_request(self, id: SessionId) -> anyhow::Result<CreateSession> {
+        Ok(CreateSession {
+            id,
+            tag: self.template.as_ref().map(|template| template.tag.clone()),
+            template: self.template.map(|template| template.name),
+            snapshot: self.snapshot,
+            memory_bytes: self.memory,
+            disk_bytes: self.disk,
+            metadata: Some(self.metadata.into_iter().collect()),
+            max_unsaved_age_seconds: self.max_unsaved_age,
+            rollback_policy: self.rollback_policy,
+            priority: self.priority,
+            network: Some(self.network.into_policy()?),
+        })
+    }
+}
+
+#[derive(Args)]
 struct Target {
     /// The session
     id: SessionId,
@@ -265,31 +289,9 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
     let create_runtime = || connection.create_runtime(&connection.create_client_config()?);
     let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
-        SessionCommand::Create {
-            id,
-            template,
-            snapshot,
-            memory,
-            disk,
-            metadata,
-            max_unsaved_age,
-            rollback_policy,
-            priority,
-            network,
-        } => {
-            let request = CreateSession {
-                id: id.unwrap_or_else(|| client.generate_session_id()),
-                tag: template.as_ref().map(|template| template.tag.clone()),
-                template: template.map(|template| template.name),
-                snapshot,
-                memory_bytes: memory,
-                disk_bytes: disk,
-                metadata: Some(metadata.into_iter().collect()),
-                max_unsaved_age_seconds: max_unsaved_age,
-                rollback_policy,
-                priority,
-                network: Some(network.into_policy()?),
-            };
+        SessionCommand::Create { id, options } => {
+            let request =
+                options.into_request(id.unwrap_or_else(|| client.generate_session_id()))?;
             let result = client.create_session(&request).await;
             result.with_context(|| format!("cannot create session {}", request.id))?
         }

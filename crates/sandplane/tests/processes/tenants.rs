@@ -176,3 +176,40 @@ async fn quotas_keys_and_private_templates_change_while_the_cluster_runs() {
     cluster.run_cli("tenant delete other").expect_text();
     assert_refused(other.get_own_tenant().await, ErrorCode::Unauthenticated);
 }
+
+#[tokio::test]
+async fn batches_reach_only_their_tenant_and_report_each_item() {
+    let cluster = TestCluster::start().await;
+    let key = create_tenant(&cluster, "north", "--max-sessions 2");
+    create_tenant(&cluster, "south", "");
+    let created = cluster.run_cli("batch create a b --tenant south --memory 1MiB --disk 1MiB");
+    assert_eq!(created.expect_text().matches("active").count(), 2);
+    let send_batch = async |verb: &str, items: Value| {
+        let line = format!("POST /v1/batch/{verb}-sessions");
+        let (status, body) = call_api(&cluster, &key, &line, json!({ "items": items })).await;
+        let body: Value = serde_json::from_str(&body).unwrap();
+        let results = body["results"].as_array().into_iter().flatten();
+        (status, Vec::from_iter(results.map(|result| result["status"].as_u64().unwrap())))
+    };
+    let items = json!([create_request("a"), create_request("south~c")]);
+    assert_eq!(send_batch("create", items.clone()).await, (200, vec![201, 404]));
+    assert_eq!(send_batch("create", items).await, (200, vec![200, 404]));
+    let (_, mut statuses) =
+        send_batch("create", json!([create_request("c"), create_request("d")])).await;
+    statuses.sort_unstable();
+    assert_eq!(statuses, [201, 429]);
+    let items = json!(["a", "b", "south~b"].map(|id| json!({ "id": id, "epoch": 1 })));
+    assert_eq!(send_batch("evict", items.clone()).await, (200, vec![202, 404, 404]));
+    assert_eq!(send_batch("delete", items).await, (200, vec![204, 404, 404]));
+    let long_items = Vec::from_iter((0..1001).map(|index| json!({ "id": format!("s{index}") })));
+    for items in [json!([]), json!([{ "id": "c" }, { "id": "c" }]), json!(long_items)] {
+        assert_eq!(send_batch("delete", items).await, (400, Vec::new()));
+    }
+
+    let listed = cluster.run_cli("session list --tenant south").expect_text();
+    assert_eq!(listed.matches("active").count(), 2, "{listed}");
+    assert!(!cluster.run_cli("batch evict a b --tenant south").expect_text().contains("active"));
+    let deleted = cluster.run_cli("batch delete a b --tenant south").expect_text();
+    assert_eq!(deleted.matches("deleted").count(), 2, "{deleted}");
+    cluster.run_cli("batch evict absent").expect_failure(1, &["1 of 1 sessions failed"]);
+}

@@ -195,3 +195,43 @@ fn batch_creates_leave_half_of_the_waiting_slots_to_interactive_ones() {
     });
     assert!(report.violations.is_empty(), "{:?}", report.violations);
 }
+
+/// Sends 2,000 resumes a second for 2 s to a replica whose commits take `commit_time`, while the
+/// replicas' disks stall for `stall_time`. Returns the number of 429s.
+fn count_refused_resumes(commit_time: Duration, stall_time: Duration) -> usize {
+    let simulation = ClusterSimulation::new(0, Default::default(), &RunOptions::default()).unwrap();
+    let mut refusal_count = 0;
+    let report = simulation.run(async |cluster| {
+        cluster.wait_until_ready(60 * SECOND).await;
+        let id = create_session(cluster, "active", 1).await;
+        let (world, runtime) = (cluster.world(), cluster.client_runtime());
+        let config = cluster.create_client_config();
+        world.sleep(SECOND).await;
+        for replica in cluster.list_replicas() {
+            world.network().set_extra_latency(cluster.get_machine(replica), commit_time / 4);
+            cluster.get_machine(replica).disk().stall_syncs(stall_time);
+        }
+        let mut calls = Vec::new();
+        for _ in 0..4000 {
+            let url = format!("{}/v1/sessions/{id}/resume", config.coordinator_urls[0]);
+            let request = http::Request::post(url)
+                .header("authorization", config.api_token.to_header_value());
+            let (request, sender) = (request.body(Body::from("{}")).unwrap(), runtime.clone());
+            calls.push(runtime.spawn(async move { sender.send(request).await.unwrap() }));
+            world.sleep(SECOND / 2000).await;
+        }
+        for response in join_all(calls).await.iter().filter(|response| response.status() != 200) {
+            assert!(response.status() == 429 && response.headers().contains_key("retry-after"));
+            refusal_count += 1;
+        }
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+    refusal_count
+}
+
+#[test]
+fn standing_backlog_refuses_resumes_but_a_stall_does_not() {
+    let refusal_count = count_refused_resumes(SECOND / 10, Duration::ZERO);
+    assert!((500..3000).contains(&refusal_count), "{refusal_count} resumes were refused");
+    assert_eq!(count_refused_resumes(Duration::ZERO, SECOND), 0);
+}

@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::middleware::Next;
@@ -16,7 +17,7 @@ use sandplane_lifecycle::{PriorityClass, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode, RequestLimit};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::access::{Role, authorize_request};
 use super::scope::run_as;
@@ -26,6 +27,12 @@ use crate::node::Node;
 
 /// Each export holds a copy of the whole state.
 const MAX_CONCURRENT_BACKUPS: usize = 2;
+/// Limit on the items of one batch request that are in progress or wait for a host.
+const MAX_OPEN_BATCH_ITEMS: usize = 256;
+/// Limit on the items of all batch requests that are being committed. It is too low for a
+/// [backlog](crate::backlog), so batches slow down instead of causing refusals.
+const MAX_COMMITTING_BATCH_ITEMS: usize = 64;
+const ITEM_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 tokio::task_local! {
     static REQUEST_SLOTS: RefCell<RequestSlots>;
@@ -50,6 +57,9 @@ pub(crate) struct Admission {
     pub(super) session_requests: RequestClass,
     pub(super) operator_requests: RequestClass,
     pub(super) backups: RequestClass,
+    pub(super) batch_requests: RequestClass,
+    pub(super) max_open_batch_items: usize,
+    item_permits: Arc<Semaphore>,
     /// Reads for keys that the replica does not know. Anybody can cause them.
     pub(super) key_lookups: RequestClass,
     batch_refusal_count: Counter,
@@ -78,11 +88,19 @@ impl Admission {
             session_requests: create_class("session", compute_share(4), "session requests"),
             operator_requests: create_class("operator", compute_share(8), "operator requests"),
             backups: create_class("backup", MAX_CONCURRENT_BACKUPS, "backups"),
+            batch_requests: create_class("batch_request", compute_share(64), "batch requests"),
+            max_open_batch_items: compute_share(4).clamp(1, MAX_OPEN_BATCH_ITEMS),
+            item_permits: Arc::new(Semaphore::new(MAX_COMMITTING_BATCH_ITEMS)),
             key_lookups: create_class("key", compute_share(8), "lookups of unknown keys"),
             batch_refusal_count: get_counter("batch"),
             waiters: Waiters::new(config.max_requests, get_counter("waiting")),
             refusal_counts,
         }
+    }
+
+    /// Returns the counter of the commands that a standing backlog refuses.
+    pub(crate) fn get_backlog_refusal_count(&self) -> Counter {
+        self.refusal_counts.get_or_create(&[("class", "backlog")]).clone()
     }
 }
 
@@ -122,6 +140,22 @@ pub(super) async fn require_permit(
     };
     principal.confirm_key(node).await?;
     Ok(REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await)
+}
+
+/// Runs one item of a batch request like a request of its own, except that it waits for its permit.
+pub(super) async fn run_batch_item<T>(
+    node: &Node,
+    handler: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let permit = node.admission.item_permits.clone().acquire_owned();
+    let Ok(Ok(permit)) = node.runtime.timeout(ITEM_PERMIT_TIMEOUT, permit).await else {
+        node.admission.batch_requests.refusal_count.inc();
+        return Err(ErrorCode::Overloaded.with_message(format_args!(
+            "the item has waited behind other items for {ITEM_PERMIT_TIMEOUT:?}"
+        )));
+    };
+    let slots = RequestSlots { permit: Some(permit), ..RequestSlots::default() };
+    REQUEST_SLOTS.scope(RefCell::new(slots), handler).await
 }
 
 fn with_slots<T>(access: impl FnOnce(&mut RequestSlots) -> T) -> T {

@@ -3,6 +3,7 @@
 pub(crate) mod access;
 mod activity;
 pub(crate) mod admission;
+mod batch;
 mod binding_probe;
 mod capacity;
 mod checkpoint;
@@ -35,6 +36,7 @@ use axum::routing::{any, get, post, put};
 use axum::{Json, Router};
 use sandplane_lifecycle::{Accepted, Command};
 use sandplane_protocol::ApiError;
+use sandplane_protocol::api::{BatchItem, CreateSession, DeleteItem, EvictItem};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
@@ -53,6 +55,7 @@ use crate::node::Node;
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
         network::set_network_policy, sessions::set_expiry,
+        batch::create_sessions, batch::evict_sessions, batch::delete_sessions,
         rollbacks::set_rollback_policy, rollbacks::confirm_zone_lost,
         verification::verify_session,
         verification::report_template_damage, migration::migrate_session, forks::fork_session, snapshots::create_snapshot,
@@ -80,6 +83,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}/guest/", any(guest_proxy::proxy_guest_request))
         .route("/v1/sessions/{id}/guest/{*path}", any(guest_proxy::proxy_guest_request))
         .route_layer(admit(Role::Client, &admission.resumes));
+    let batch_routes = Router::new()
+        .route(CreateSession::PATH, post(batch::create_sessions))
+        .route(EvictItem::PATH, post(batch::evict_sessions))
+        .route(DeleteItem::PATH, post(batch::delete_sessions))
+        .route_layer(admit(Role::Client, &admission.batch_requests));
     let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
@@ -103,6 +111,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/cluster", get(cluster::get_cluster))
         .route_layer(admit(Role::Client, &admission.session_requests))
         .merge(resume_routes)
+        .merge(batch_routes)
         .route(
             "/v1/templates/{name}/tags",
             post(cluster::update_tags)

@@ -5,6 +5,7 @@
 
 mod activity;
 mod archive_waits;
+mod batches;
 mod cleanup;
 mod damage;
 mod drains;
