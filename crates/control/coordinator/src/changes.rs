@@ -95,13 +95,18 @@ impl Changes {
         effect.movable_restores.into_iter().for_each(|it| self.movable_restores.insert(it));
         effect.unknown_sessions.into_iter().for_each(|id| self.unknown_sessions.insert(id));
         for session in effect.collectable_sessions {
-            let hash = crc32fast::hash(session.as_str().as_bytes()) as usize;
-            let owner = self.replica_ids[hash % self.replica_ids.len()];
-            if owner == self.replica_id {
-                self.collectable_sessions.insert(session);
-            } else {
-                self.delegated_sessions.insert((owner, session));
-            }
+            self.queue_collection(session, &self.collectable_sessions);
+        }
+    }
+
+    /// Adds `session` to `own_queue` if it is in this replica's share, and otherwise to `delegated_sessions`.
+    pub(crate) fn queue_collection(&self, session: SessionId, own_queue: &WorkSet<SessionId>) {
+        let hash = crc32fast::hash(session.as_str().as_bytes()) as usize;
+        let owner = self.replica_ids[hash % self.replica_ids.len()];
+        if owner == self.replica_id {
+            own_queue.insert(session);
+        } else {
+            self.delegated_sessions.insert((owner, session));
         }
     }
 

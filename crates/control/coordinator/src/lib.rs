@@ -71,7 +71,7 @@ pub struct CoordinatorConfig {
     pub api_tokens: ApiTokens,
     /// The cluster's timeouts.
     pub timeouts: Timeouts,
-    /// Each replica examines every session's objects once in this time. That finds late PUTs and
+    /// The replicas examine every session's objects once in this time. That finds late PUTs and
     /// whatever the collection after each change missed.
     pub sweep_interval: Duration,
     /// A deleted session keeps its record for 1 to 2 times this after its last VM is destroyed, and

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
-use rand::RngExt;
 use sandplane_lifecycle::{
-    CatalogCommand, DeadReason, Retention, Session, SessionId, SessionState,
+    CatalogCommand, ClusterState, DeadReason, Retention, Session, SessionId, SessionState,
 };
 use sandplane_snapshot::{RestoreError, StoredObject};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -57,6 +56,10 @@ impl Collector<'_> {
     async fn collect_sessions(&self, ids: BTreeSet<SessionId>, retry_queue: &WorkSet<SessionId>) {
         let runtime = &self.node.runtime;
         let collect = async |id: SessionId| {
+            // A recovery refuses the commands of a collection, but they would still fill the log.
+            while self.node.read(ClusterState::recovery_phase).is_some() {
+                runtime.sleep(ROUND_DELAY).await;
+            }
             let (mut result, ()) =
                 futures::join!(self.collect_session(&id), runtime.sleep(MIN_COLLECTION_DURATION));
             if let Err(CollectionError::ReadManifest(
@@ -75,8 +78,9 @@ impl Collector<'_> {
         runtime.sleep(ROUND_DELAY).await;
     }
 
-    /// Queues every session once in each `sweep_interval`, evenly paced. It starts at a random
-    /// session, so that a replica that restarts often still reaches all of them.
+    /// Queues each session of this replica's share once in each `sweep_interval`, evenly paced, and
+    /// delegates the others. The wall clock selects the first session, so a restarted replica continues
+    /// where the leader's takeover of its share ends.
     async fn queue_all_sessions(&self, queue: &WorkSet<SessionId>) {
         let node = self.node;
         let count_sessions = || {
@@ -84,7 +88,9 @@ impl Collector<'_> {
                 SessionState::ALL.iter().map(|&kind| state.count_sessions(kind)).sum::<usize>()
             })
         };
-        let first_index = node.runtime.create_rng().random_range(0..=count_sessions());
+        let wall_seconds = node.runtime.wall_time().as_duration().as_secs_f64();
+        let fraction = (wall_seconds / node.config.sweep_interval.as_secs_f64()).fract();
+        let first_index = (fraction * count_sessions() as f64) as usize;
         let mut cursor = node.read(Clone::clone).get_session_id_at(first_index).cloned();
         loop {
             let step = node.config.sweep_interval.div_f64(count_sessions() as f64 + 1.0);
@@ -96,7 +102,7 @@ impl Collector<'_> {
                     .map(|session| session.id().clone())
             });
             if let Some(id) = &cursor {
-                queue.insert(id.clone());
+                node.changes.queue_collection(id.clone(), queue);
             }
         }
     }
