@@ -1,14 +1,14 @@
 //! `sandplane load`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use sandplane_client::parse_base_url;
-use sandplane_lifecycle::TemplateName;
+use sandplane_client::{InvalidConfig, parse_base_url};
+use sandplane_lifecycle::{PriorityClass, TemplateName};
 use sandplane_load::{FleetConfig, Phase, PhaseConfig, SyntheticFleet, run_phase};
 
 use crate::arguments::{ConnectionArguments, NODE_TOKEN, parse_duration, parse_positive_duration};
@@ -17,6 +17,7 @@ use crate::node::NodeProcess;
 use crate::output::OutputFormat;
 
 const MAX_HOST_COUNT: i64 = 100_000;
+const MAX_TENANT_COUNT: i64 = 10_000;
 const MAX_CLIENT_COUNT: i64 = 65_536;
 
 #[derive(Args)]
@@ -44,6 +45,17 @@ enum LoadCommand {
     Commit(PhaseArguments),
     /// Resume and evict idle sessions as fast as possible
     Cycle(PhaseArguments),
+    /// Create and delete new sessions in batches, as fast as possible
+    Churn {
+        /// Number of sessions in each client's batch
+        #[arg(long, value_name = "N", default_value = "100")]
+        batch_length: NonZeroUsize,
+        /// The sessions' class
+        #[arg(long, value_name = "CLASS", default_value = "interactive", value_parser = super::tenant::parse_priority)]
+        priority: PriorityClass,
+        #[command(flatten)]
+        phase: PhaseArguments,
+    },
     /// Resume one idle session from all clients at once, repeatedly
     Contend(PhaseArguments),
     /// Offer resumes at a fixed rate without retries, at most --clients at once, and count the 429s
@@ -109,6 +121,12 @@ struct PhaseArguments {
     /// Number of the population; processes need different ones
     #[arg(long, value_name = "N", default_value_t = 0)]
     shard: u32,
+    /// Number of tenants in the population, with keys and uneven sizes; 0 for the default tenant
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=MAX_TENANT_COUNT))]
+    tenants: u32,
+    /// Comma-separated base URLs of one cell's coordinators; repeat it for each cell if --coordinators names routers
+    #[arg(long, value_name = "URLS", value_parser = parse_cell_urls)]
+    cell_coordinators: Vec<CellUrls>,
     /// Number of concurrent clients
     #[arg(long, value_name = "N", default_value_t = 256,
         value_parser = clap::value_parser!(u32).range(1..=MAX_CLIENT_COUNT))]
@@ -120,6 +138,13 @@ struct PhaseArguments {
     format: OutputFormat,
 }
 
+#[derive(Clone)]
+struct CellUrls(Vec<String>);
+
+fn parse_cell_urls(text: &str) -> Result<CellUrls, InvalidConfig> {
+    text.split(',').map(parse_base_url).collect::<Result<_, _>>().map(CellUrls)
+}
+
 pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let connection = &arguments.connection;
     let (phase, arguments) = match arguments.command {
@@ -127,6 +152,9 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         LoadCommand::Populate { template, phase } => (Phase::Populate { template }, phase),
         LoadCommand::Commit(phase) => (Phase::Commit, phase),
         LoadCommand::Cycle(phase) => (Phase::Cycle, phase),
+        LoadCommand::Churn { batch_length, priority, phase } => {
+            (Phase::Churn { batch_length: batch_length.get(), priority }, phase)
+        }
         LoadCommand::Contend(phase) => (Phase::Contend, phase),
         LoadCommand::Overload { resume_rate, phase } => (Phase::Overload { resume_rate }, phase),
         LoadCommand::Wave { resume_rate, evictions, spread, idle_after, phase } => (
@@ -141,12 +169,15 @@ pub(crate) async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     };
     let config = PhaseConfig {
         client: connection.create_client_config()?,
+        cell_urls: arguments.cell_coordinators.into_iter().map(|cell| cell.0).collect(),
+        tenant_count: arguments.tenants,
         shard: arguments.shard,
         active_count: arguments.active,
         idle_count: arguments.idle,
         client_count: NonZeroU32::try_from(arguments.clients)?,
         duration: arguments.duration,
     };
+    connection.transport.check_urls("--cell-coordinators", &config.cell_urls.concat())?;
     let runtime = connection.create_runtime(&config.client)?;
     let report = run_phase(&runtime, config, &phase).await?;
     // A closed standard output exits with 0, so the failures come first.

@@ -43,7 +43,7 @@ pub enum LoadError {
         actual: u64,
     },
     /// A successful response contradicts the request.
-    #[error("the response for session {0} has an unexpected state or no binding")]
+    #[error("the response for session {0} has an unexpected id, state, epoch or binding")]
     WrongAnswer(SessionId),
     /// The idle timeouts of a wave were not all set in time.
     #[error("setting the idle timeouts took longer than the preparation time of {0:?}")]

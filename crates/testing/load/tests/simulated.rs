@@ -9,7 +9,7 @@ use futures::future::join_all;
 use sandplane_client::{Client, ClientConfig};
 use sandplane_consensus::ReplicaConfig;
 use sandplane_coordinator::{ApiTokens, Coordinator, CoordinatorConfig};
-use sandplane_lifecycle::{Capacity, SessionState};
+use sandplane_lifecycle::{Capacity, PriorityClass, SessionState};
 use sandplane_load::*;
 use sandplane_protocol::Token;
 use sandplane_protocol::node::Register;
@@ -80,7 +80,7 @@ impl Fixture {
             node_token: create_token("node"),
             url: "http://load".into(),
             host_numbers: 0..20,
-            max_vms: 16,
+            max_vms: 32,
         };
         let connect = SyntheticFleet::connect(runtime.clone(), fleet_config);
         let fleet = simulation.block_on(connect).unwrap();
@@ -89,6 +89,8 @@ impl Fixture {
         simulation.run_for(2 * SECOND);
         let config = PhaseConfig {
             client,
+            cell_urls: Vec::new(),
+            tenant_count: 3,
             shard: 0,
             active_count: 100,
             idle_count: 200,
@@ -127,6 +129,17 @@ fn every_phase_succeeds_and_leaves_the_population() {
         }
         fixture.assert_population();
     }
+}
+
+#[test]
+fn churn_deletes_each_session_that_it_creates() {
+    let fixture = Fixture::new(1);
+    let phase = Phase::Churn { batch_length: 5, priority: PriorityClass::Batch };
+    let report = fixture.run_phase(&phase).unwrap();
+    let [creates, deletes] = ["create", "delete"].map(|name| &report.operations[name]);
+    assert!(creates.success_count >= 40 && creates.failure_count == 0, "{report}");
+    assert_eq!((deletes.success_count, deletes.failure_count), (creates.success_count, 0));
+    fixture.assert_population();
 }
 
 #[test]

@@ -33,7 +33,7 @@ impl Load {
         let results = self.run_clients(|load, index| async move {
             let mut samples = Vec::new();
             for number in load.select_numbers(0..count, index) {
-                let (client, id) = (&load.clients[index], load.get_session_id(number));
+                let (client, id) = (load.get_client(number), load.get_session_id(number));
                 let generation = client.get_session(&id).await?.idle_timeout_generation;
                 if load.runtime.now() > measurement_start {
                     return Err(LoadError::PreparationTimeout(preparation_time));

@@ -1,7 +1,10 @@
 //! The clients' requests. Every phase works on sessions whose ids follow from their numbers.
 
+mod answers;
+mod batches;
 mod idle_wave;
 mod overload;
+mod tenants;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,13 +15,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header;
+use parking_lot::Mutex;
 use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::{Epoch, SessionId, SessionState, TemplateName};
-use sandplane_protocol::api::{CreateSession, ResumeSession, Session};
+use sandplane_lifecycle::{Epoch, PriorityClass, SessionId, SessionState, TemplateName};
+use sandplane_protocol::api::ResumeSession;
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, Runtime};
 use serde::Serialize;
 
+use self::tenants::Tenants;
 use crate::{LoadError, Measurement, Summary, require_synthetic_cluster};
 
 const APPLIED_INDEX_METRIC: &str = "sandplane_replica_applied_index";
@@ -40,6 +45,13 @@ pub enum Phase {
     Commit,
     /// Each client resumes and evicts idle sessions in turn, which takes six commands.
     Cycle,
+    /// Each client creates a batch of new sessions and deletes it, in turn.
+    Churn {
+        /// Number of sessions in each batch.
+        batch_length: usize,
+        /// The sessions' class.
+        priority: PriorityClass,
+    },
     /// All clients resume one idle session at once, and it is evicted again, round after round.
     Contend,
     /// Offers resumes of idle sessions at a fixed rate without retries, and evicts each session again.
@@ -66,8 +78,12 @@ pub enum Phase {
 /// The population and the clients of a phase.
 #[derive(Clone, Debug)]
 pub struct PhaseConfig {
-    /// The coordinators and an operator token.
+    /// The coordinators or routers, and an operator token.
     pub client: ClientConfig,
+    /// The coordinators of each cell behind those routers. Empty without routers.
+    pub cell_urls: Vec<Vec<String>>,
+    /// Number of tenants, whose sizes follow Zipf's law. With 0, the operator token sends every request.
+    pub tenant_count: u32,
     /// Processes with different shards use different sessions.
     pub shard: u32,
     /// Number of active sessions.
@@ -83,7 +99,7 @@ pub struct PhaseConfig {
 /// The result of a phase.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct PhaseReport {
-    /// Log entries that the cluster committed per second, those of other processes included.
+    /// Log entries that all cells committed per second, those of other processes included.
     pub commands_per_second: f64,
     /// The outcomes of each kind of operation.
     pub operations: BTreeMap<&'static str, Summary>,
@@ -109,17 +125,30 @@ struct Load {
     config: PhaseConfig,
     /// Each prefers a random coordinator.
     clients: Vec<Client>,
+    tenants: Tenants,
+    /// The epoch of each session's latest acknowledged eviction, by its number.
+    evicted_epochs: Mutex<BTreeMap<u64, Epoch>>,
 }
 
 /// Runs one phase against a cluster of synthetic hosts.
 pub async fn run_phase(
     runtime: &Runtime,
-    config: PhaseConfig,
+    mut config: PhaseConfig,
     phase: &Phase,
 ) -> Result<PhaseReport, LoadError> {
     let create_client = |_| Client::new(runtime.clone(), config.client.clone());
     let clients = (0..config.client_count.get()).map(create_client).collect::<Result<_, _>>()?;
-    let load = Arc::new(Load { runtime: runtime.clone(), config, clients });
+    if config.cell_urls.is_empty() {
+        config.cell_urls.push(config.client.coordinator_urls.clone());
+    }
+    let tenants = Tenants::new(&config.client, config.tenant_count);
+    let load = Arc::new(Load {
+        runtime: runtime.clone(),
+        config,
+        clients,
+        tenants,
+        evicted_epochs: Mutex::default(),
+    });
     let (active_count, idle_count) = load.count_required_sessions(phase);
     for (kind, expected, actual) in [
         ("active", active_count, load.config.active_count.into()),
@@ -129,7 +158,10 @@ pub async fn run_phase(
             return Err(LoadError::TooFewSessions { kind, expected, actual });
         }
     }
-    require_synthetic_cluster(&load.clients[0]).await?;
+    for coordinator_urls in load.config.cell_urls.iter().cloned() {
+        let config = ClientConfig { coordinator_urls, ..load.config.client.clone() };
+        require_synthetic_cluster(&Client::new(runtime.clone(), config)?).await?;
+    }
     let evictions = match *phase {
         Phase::Wave { eviction_spread, idle_preparation_time: Some(time), .. } => {
             Evictions::IdleTimeouts(
@@ -139,9 +171,12 @@ pub async fn run_phase(
         _ => Evictions::Requests(load.read_epochs(active_count).await?),
     };
     let has_idle_timeouts = matches!(evictions, Evictions::IdleTimeouts(_));
-    let (first_index, started_at) = (load.read_metric(APPLIED_INDEX_METRIC).await?, runtime.now());
+    let (first_indexes, started_at) = (load.read_metric(APPLIED_INDEX_METRIC).await, runtime.now());
     let operations = match phase {
-        Phase::Populate { template } => vec![("create", load.populate(template).await)],
+        Phase::Populate { template } => vec![("create", load.populate(template).await?)],
+        &Phase::Churn { batch_length, priority } => {
+            load.churn_sessions(batch_length, priority).await
+        }
         Phase::Commit => vec![("checkpoint", load.commit_checkpoints().await?)],
         Phase::Cycle => vec![("resume", load.cycle_sessions().await)],
         Phase::Contend => vec![("resume", load.contend_for_session().await?)],
@@ -151,11 +186,16 @@ pub async fn run_phase(
         }
     };
     let seconds = (runtime.now() - started_at).as_secs_f64();
-    let command_count = load.read_metric(APPLIED_INDEX_METRIC).await?.saturating_sub(first_index);
+    // A cell that has failed during the phase has no metric.
+    let indexes = load.read_metric(APPLIED_INDEX_METRIC).await.into_iter().zip(first_indexes);
+    let command_count: u64 = indexes.filter_map(|(last, first)| last?.checked_sub(first?)).sum();
+    let mut operations: BTreeMap<_, _> = operations.into_iter().collect();
     if let Phase::Wave { .. } = phase {
-        load.undo_wave(idle_count, active_count, has_idle_timeouts).await?;
+        // Its failure must not hide the wave's results.
+        let measurement = Measurement::start(runtime);
+        measurement.measure(load.undo_wave(idle_count, active_count, has_idle_timeouts)).await;
+        operations.insert("undo_wave", measurement.summarize());
     }
-    let operations = operations.into_iter().collect();
     Ok(PhaseReport { commands_per_second: command_count as f64 / seconds, operations })
 }
 
@@ -164,7 +204,7 @@ impl Load {
     fn count_required_sessions(&self, phase: &Phase) -> (u64, u64) {
         let count_resumes = |rate| (self.config.duration.as_secs_f64() * f64::from(rate)) as u64;
         match *phase {
-            Phase::Populate { .. } => (0, 0),
+            Phase::Populate { .. } | Phase::Churn { .. } => (0, 0),
             Phase::Commit | Phase::Cycle => (0, self.clients.len() as u64),
             Phase::Contend => (0, 1),
             Phase::Overload { resume_rate } => (0, count_resumes(resume_rate)),
@@ -186,8 +226,14 @@ impl Load {
         format!("s-{scattered:016x}{:016x}", self.config.shard).parse().expect("the id is valid")
     }
 
-    fn get_client(&self, number: u64) -> &Client {
-        &self.clients[number as usize % self.clients.len()]
+    fn get_client(&self, number: u64) -> Client {
+        self.get_tenant_client(number as usize, number)
+    }
+
+    /// Returns the client at `index`, modulo their number, with the token of session `number`.
+    fn get_tenant_client(&self, index: usize, number: u64) -> Client {
+        let (tenant, token) = self.tenants.find_owner(number).clone();
+        self.clients[index % self.clients.len()].with_token(token, tenant)
     }
 
     /// Runs one task for each client index, and returns their results.
@@ -208,9 +254,12 @@ impl Load {
         numbers.skip(index).step_by(self.clients.len())
     }
 
-    async fn resume_session(&self, client: &Client, number: u64) -> Result<Epoch, LoadError> {
-        let id = self.get_session_id(number);
-        require_binding(&id, client.resume_session(&id, &ResumeSession::default()).await?)
+    /// Resumes session `number` with the client at `index`.
+    async fn resume_session(&self, index: usize, number: u64) -> Result<Epoch, LoadError> {
+        let (client, id) = (self.get_tenant_client(index, number), self.get_session_id(number));
+        let evicted_epoch = self.evicted_epochs.lock().get(&number).copied();
+        let session = client.resume_session(&id, &ResumeSession::default()).await?;
+        self.check_resume(number, &session, evicted_epoch)
     }
 
     async fn get_epoch(&self, number: u64) -> Result<Epoch, LoadError> {
@@ -224,8 +273,10 @@ impl Load {
     }
 
     async fn start_eviction(&self, number: u64, epoch: Epoch) -> Result<(), LoadError> {
-        self.get_client(number).evict_session(&self.get_session_id(number), epoch).await?;
-        Ok(())
+        let session =
+            self.get_client(number).evict_session(&self.get_session_id(number), epoch).await?;
+        self.evicted_epochs.lock().insert(number, epoch);
+        self.check_identity(number, &session)
     }
 
     /// Evicts a session, and waits until its final snapshot is recorded.
@@ -239,41 +290,6 @@ impl Load {
         }
     }
 
-    async fn populate(self: &Arc<Self>, template: &Option<TemplateName>) -> Summary {
-        let measurement = Measurement::start(&self.runtime);
-        let idle_numbers = self.get_idle_numbers();
-        // The idle sessions come first, while the hosts have free slots.
-        for numbers in [idle_numbers.clone(), 0..idle_numbers.start] {
-            self.run_clients(|load, index| {
-                let (measurement, template) = (measurement.clone(), template.clone());
-                let numbers = load.select_numbers(numbers.clone(), index);
-                async move {
-                    for number in numbers {
-                        let create = load.create_session(number, template.clone());
-                        if measurement.measure(create).await.is_none() {
-                            return;
-                        }
-                    }
-                }
-            })
-            .await;
-        }
-        measurement.summarize()
-    }
-
-    async fn create_session(
-        &self,
-        number: u64,
-        template: Option<TemplateName>,
-    ) -> Result<(), LoadError> {
-        let request = CreateSession { template, ..CreateSession::new(self.get_session_id(number)) };
-        let session = self.get_client(number).create_session(&request).await?;
-        if session.state == SessionState::Active && self.get_idle_numbers().contains(&number) {
-            self.start_eviction(number, session.epoch).await?;
-        }
-        Ok(())
-    }
-
     async fn commit_checkpoints(self: &Arc<Self>) -> Result<Summary, LoadError> {
         let measurement = Measurement::start(&self.runtime);
         let results = self.run_clients(|load, index| {
@@ -281,8 +297,9 @@ impl Load {
             async move {
                 let number = load.get_idle_numbers().start + index as u64;
                 let (id, epoch) = (load.get_session_id(number), load.get_epoch(number).await?);
+                let client = load.get_client(number);
                 while measurement.get_elapsed_time() < load.config.duration {
-                    measurement.measure(load.clients[index].checkpoint_session(&id, epoch)).await;
+                    measurement.measure(client.checkpoint_session(&id, epoch)).await;
                 }
                 Ok(())
             }
@@ -300,7 +317,7 @@ impl Load {
                 while measurement.get_elapsed_time() < load.config.duration
                     && let Some(number) = numbers.next()
                 {
-                    let resume = load.resume_session(&load.clients[index], number);
+                    let resume = load.resume_session(index, number);
                     if let Some(epoch) = measurement.measure(resume).await
                         && let Err(error) = load.start_eviction(number, epoch).await
                     {
@@ -319,9 +336,7 @@ impl Load {
         while measurement.get_elapsed_time() < self.config.duration {
             let epochs = self.run_clients(|load, index| {
                 let measurement = measurement.clone();
-                async move {
-                    measurement.measure(load.resume_session(&load.clients[index], number)).await
-                }
+                async move { measurement.measure(load.resume_session(index, number)).await }
             });
             let mut epochs: Vec<_> = epochs.await.into_iter().flatten().collect();
             epochs.dedup();
@@ -342,7 +357,7 @@ impl Load {
         let (runtime, duration) = (&self.runtime, self.config.duration);
         let resumes = Measurement::start(runtime).run_open_loop(resume_count, duration, |index| {
             let (load, number) = (self.clone(), self.get_idle_numbers().start + index);
-            async move { load.resume_session(load.get_client(number), number).await.map(drop) }
+            async move { load.resume_session(number as usize, number).await.map(drop) }
         });
         let active_epochs = match evictions {
             Evictions::Requests(epochs) => epochs,
@@ -390,20 +405,20 @@ impl Load {
             }
             for number in load.select_numbers(0..eviction_count, index) {
                 if has_idle_timeouts {
-                    load.clients[index]
+                    load.get_client(number)
                         .set_idle_timeout(&load.get_session_id(number), None)
                         .await?;
                 }
-                load.resume_session(&load.clients[index], number).await?;
+                load.resume_session(index, number).await?;
             }
             Ok(())
         });
         results.await.into_iter().collect()
     }
 
-    /// Returns the highest value of the metric `name` among the replicas that answer.
-    async fn read_metric(&self, name: &'static str) -> Result<u64, LoadError> {
-        let ClientConfig { coordinator_urls, api_token, .. } = &self.config.client;
+    /// Returns the highest value of the metric `name` among each cell's replicas that answer.
+    async fn read_metric(&self, name: &'static str) -> Vec<Option<u64>> {
+        let api_token = &self.config.client.api_token;
         let read_value = async |url: &String| {
             let request = http::Request::get(format!("{url}/metrics"))
                 .header(header::AUTHORIZATION, api_token.to_header_value());
@@ -412,16 +427,11 @@ impl Load {
             let mut lines = str::from_utf8(&body).ok()?.lines();
             lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))?.parse().ok()
         };
-        let reads = coordinator_urls
-            .iter()
-            .map(|url| self.runtime.timeout(METRICS_TIMEOUT, read_value(url)));
-        join_all(reads).await.into_iter().flatten().flatten().max().ok_or(LoadError::NoMetric(name))
+        let read_cell = async |urls: &Vec<String>| {
+            let reads =
+                urls.iter().map(|url| self.runtime.timeout(METRICS_TIMEOUT, read_value(url)));
+            join_all(reads).await.into_iter().flatten().flatten().max()
+        };
+        join_all(self.config.cell_urls.iter().map(read_cell)).await
     }
-}
-
-fn require_binding(id: &SessionId, session: Session) -> Result<Epoch, LoadError> {
-    let is_bound = session.state == SessionState::Active && session.binding.is_some();
-    (is_bound && session.id == *id)
-        .then_some(session.epoch)
-        .ok_or(LoadError::WrongAnswer(session.id))
 }

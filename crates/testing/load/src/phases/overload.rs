@@ -9,8 +9,8 @@ use sandplane_lifecycle::Epoch;
 use sandplane_protocol::json::{parse_json, read_body};
 use sandplane_runtime::Body;
 
-use super::{Load, MAX_RESPONSE_BYTES, require_binding};
-use crate::{Measurement, Summary};
+use super::{Load, MAX_RESPONSE_BYTES};
+use crate::{LoadError, Measurement, Summary};
 
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,7 +65,7 @@ impl Load {
         let (id, config) = (self.get_session_id(number), &self.config.client);
         let url = &config.coordinator_urls[number as usize % config.coordinator_urls.len()];
         let request = http::Request::post(format!("{url}/v1/sessions/{id}/resume"))
-            .header(header::AUTHORIZATION, config.api_token.to_header_value())
+            .header(header::AUTHORIZATION, self.tenants.find_owner(number).1.to_header_value())
             .header(header::CONTENT_TYPE, "application/json")
             .body(Body::from("{}"));
         let exchange = async {
@@ -73,7 +73,7 @@ impl Load {
             let status = response.status();
             let body = read_body(response.into_body(), MAX_RESPONSE_BYTES).await?;
             match status {
-                StatusCode::OK => Ok(Some(require_binding(&id, parse_json(&body)?)?)),
+                StatusCode::OK => Ok(Some(self.check_resume(number, &parse_json(&body)?, None)?)),
                 StatusCode::TOO_MANY_REQUESTS => Ok(None),
                 _ => Err(format!("status {status}: {}", String::from_utf8_lossy(&body)).into()),
             }
@@ -86,9 +86,10 @@ impl Load {
 
     /// Fails if a host is suspect, which one becomes after `suspect_timeout` without a grant.
     async fn check_leases(&self) -> Result<(), String> {
-        match self.read_metric(SUSPECT_HOSTS_METRIC).await.map_err(|error| error.to_string())? {
-            0 => Ok(()),
-            host_count => Err(format!("{host_count} hosts are suspect")),
+        match self.read_metric(SUSPECT_HOSTS_METRIC).await.into_iter().sum::<Option<u64>>() {
+            None => Err(LoadError::NoMetric(SUSPECT_HOSTS_METRIC).to_string()),
+            Some(0) => Ok(()),
+            Some(host_count) => Err(format!("{host_count} hosts are suspect")),
         }
     }
 }
