@@ -102,7 +102,7 @@ pub(crate) async fn check_log_loss(
     });
     let Some(command) = command else { return Ok(()) };
     tracing::error!(host = %sender.host, "the host has applied entries that the log has lost; {}", Refusal::LogLost);
-    node.propose(command).await.map(drop)
+    Box::pin(node.propose(command)).await.map(drop)
 }
 
 /// Returns the timeouts that apply to `host`'s current incarnation.

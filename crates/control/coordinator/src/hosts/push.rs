@@ -74,10 +74,15 @@ async fn push_archive_progress(node: &Node) {
         let index = position.insert(node.archive.wait_for_position_after(position).await).index;
         let state = node.read(Clone::clone);
         let changed_hosts = state.hosts().filter(|host| host.assignment_index() > previous_index);
+        let (is_leader, now) = (node.is_leader(), node.runtime.now());
+        let is_pushed = |host: &HostId| {
+            is_leader || node.host_streams.get_stream(host).is_some_and(|it| it.is_subscribed(now))
+        };
+        let changed_hosts = changed_hosts.filter(|host| is_pushed(host.id()));
         for host in changed_hosts.filter(|host| host.has_vm_released_between(previous_index, index))
         {
             node.changes.outdated_hosts.insert(host.id().clone());
-            if node.is_leader() {
+            if is_leader {
                 let expected = (host.id().clone(), LogIndex::default(), index);
                 node.host_streams.expected_acknowledgements.insert(expected);
             }

@@ -43,6 +43,7 @@ pub(super) async fn answer_forwarded_heartbeats(
     Message(join_all(heartbeats.iter().map(|heartbeat| leases.grant_lease(&heartbeat.0))).await)
 }
 
+/// Its future is allocated and copied for each message, so it boxes those of the rare requests.
 pub(super) async fn answer_request(
     node: &Arc<Node>,
     stream: &OpenStream,
@@ -76,7 +77,7 @@ pub(super) async fn answer_request(
             HostReply::Committed
         }
         HostRequest::FindRoots(writer) => {
-            HostReply::Roots(super::roots::find_roots(node, &writer).await?)
+            HostReply::Roots(Box::pin(super::roots::find_roots(node, &writer)).await?)
         }
         HostRequest::FindDeletedSessions(sessions) => HostReply::DeletedSessions(
             find_deleted_sessions(node, &stream.identity.host, sessions)?,
@@ -121,7 +122,7 @@ async fn commit_reports(
     match node.read(ClusterState::recovery_phase) {
         // The host takes the commit to mean that its VMs are decided, which ends the recovery.
         Some(phase) if phase.admits_reports() => {
-            record_lookups(node, &sender.host, &reports).await?
+            Box::pin(record_lookups(node, &sender.host, &reports)).await?
         }
         // Hosts repeat their reports, which would fill the log while none can be applied.
         Some(_) => return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into()),

@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{AssignmentUpdate, HostFaults, Instant, Intent, LogIndex};
+use sandplane_lifecycle::{Assignment, AssignmentUpdate, HostFaults, Instant, Intent, LogIndex};
 use sandplane_protocol::host_stream::{
     HostMessage, HostProgress, HostRequest, HostStream, MAX_OPEN_HEARTBEATS, PING_INTERVAL_FACTOR,
     ReplicaMessage,
@@ -122,24 +122,19 @@ impl OpenStream {
         let mut progress = self.progress.lock();
         let (sent, log) = (progress.sent, node.get_log_status());
         let archived_index = log.get_archived_index().max(sent.archived_index);
+        let may_wait = urgency == Urgency::MayJoinReply && progress.open_report_count > 0;
         let update = node.read(|state| {
             let host = find_sender(state, &self.identity).ok()?;
-            let is_release = host.has_vm_released_between(sent.archived_index, archived_index);
-            (is_release || sent.applied_index < host.assignment_index()).then(|| {
-                (
-                    node.add_peer_grants(state, host.get_assignment_update(sent.applied_index)),
-                    is_release,
-                )
-            })
-        });
-        let Some((update, is_release)) = update else { return };
-        let is_awaited = is_release
-            || update.assignments.iter().any(|assignment| {
+            let update = host.get_assignment_update(sent.applied_index);
+            let is_awaited = |assignment: &Arc<Assignment>| {
                 matches!(assignment.intent, Intent::Restore | Intent::Serve { is_confirmed: false })
-            });
-        if urgency == Urgency::MayJoinReply && progress.open_report_count > 0 && !is_awaited {
-            return;
-        }
+            };
+            let is_due = (sent.applied_index < host.assignment_index()
+                && (!may_wait || update.assignments.iter().any(is_awaited)))
+                || host.has_vm_released_between(sent.archived_index, archived_index);
+            is_due.then(|| node.add_peer_grants(state, update))
+        });
+        let Some(update) = update else { return };
         let applied_index = update.index.max(sent.applied_index);
         if self.try_send(&ReplicaMessage::Assignments(AssignmentUpdate { log, ..update })) {
             progress.sent = HostProgress { applied_index, archived_index };
@@ -225,7 +220,7 @@ async fn receive_messages(
     mut receiver: MessageReceiver<HostMessage>,
     idle_timeout: Duration,
 ) -> Result<Infallible, StreamEnd> {
-    // An empty `FuturesUnordered` holds the space of one future, which is 9 KB without the box.
+    // An empty `FuturesUnordered` holds the space of one future, which is kilobytes without the box.
     let answer = |id, applied_index, request| {
         let reply = answer_request(node, stream, applied_index, request);
         reply.map(move |reply| ReplicaMessage::Reply(id, reply)).boxed()

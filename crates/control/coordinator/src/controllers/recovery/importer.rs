@@ -277,7 +277,8 @@ pub(crate) async fn prepare_recovered_session(
         }
         Ok::<_, RecoveryError>(())
     };
-    prepare.await.map_err(|error| {
+    // The box keeps the future of an ordinary resume small.
+    Box::pin(prepare).await.map_err(|error| {
         ErrorCode::Unavailable
             .with_message(format_args!("cannot continue the recovered session {id}: {error}"))
     })

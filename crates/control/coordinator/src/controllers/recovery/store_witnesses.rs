@@ -122,7 +122,7 @@ pub(crate) async fn check_replica_store(
         return Err(BindingError::Sealed);
     }
     if !node.read(|state| is_address_recorded(node, state)) {
-        find_bound_witnesses(node, engine, &node.read(Clone::clone)).await?;
+        Box::pin(find_bound_witnesses(node, engine, &node.read(Clone::clone))).await?;
     }
     Ok(())
 }
@@ -268,7 +268,7 @@ pub(crate) async fn check_restored_store(node: &Node, id: &SessionId) -> Result<
         return Ok(());
     }
     read_recovered_state(node).await?;
-    check_host_witnesses(node).await.map_err(|error| {
+    Box::pin(check_host_witnesses(node)).await.map_err(|error| {
         ErrorCode::Unavailable.with_message(format_args!(
             "cannot create or delete session {id} after a restore: {error}"
         ))
