@@ -83,8 +83,12 @@ fn parse_planted_bug(name: &str) -> anyhow::Result<String> {
 
 pub(crate) fn run_sim(arguments: &SimArguments) -> anyhow::Result<ExitCode> {
     // The next seed needs the freed memory again, so it is never returned to the kernel.
+    // A periodic collection visits the whole heap, which at its default rate is an eighth of a fleet's time.
     // SAFETY: `mi_option_set` takes no pointers, and no other thread reads the options yet.
-    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
+    unsafe {
+        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1);
+        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_generic_collect, 1_000_000);
+    }
     let mut scenario = SimScenario::load(&arguments.scenario, arguments.stop_after)?;
     if arguments.reduced || arguments.detailed {
         let SimScenario::File { scenario, .. } = &mut scenario else {

@@ -27,6 +27,7 @@ mod inode;
 mod machine;
 mod message_stream;
 mod network;
+mod object_table;
 mod panics;
 mod process;
 mod simulation;

@@ -17,6 +17,7 @@ use sandplane_throttle::{InvalidProfile, Link, LinkLimits, RequestKind, StoreMod
 
 use crate::executor::Executor;
 use crate::network::set_membership;
+use crate::object_table::ObjectTable;
 use crate::store_client::StoreClient;
 use crate::store_connections::ConnectionPool;
 use crate::{Machine, ObjectDamage, World};
@@ -138,7 +139,7 @@ pub(crate) struct StoreCore {
     pub(crate) executor: Arc<Executor>,
     pub(crate) state: Mutex<StoreState>,
     pub(crate) runtime: Runtime,
-    objects: Mutex<BTreeMap<String, Bytes>>,
+    objects: Mutex<ObjectTable>,
     /// Each key is also in `objects`, which keeps the intact bytes.
     damage: Mutex<BTreeMap<String, ObjectDamage>>,
     listener: Mutex<Option<Listener>>,
@@ -359,18 +360,18 @@ impl SimStore {
 
     /// Returns the object `key`.
     pub fn get_object(&self, key: &str) -> Option<Bytes> {
-        self.0.objects.lock().get(key).cloned()
+        self.0.objects.lock().get(key)
     }
 
     /// Returns all keys in ascending order.
     pub fn list_keys(&self) -> Vec<String> {
-        self.0.objects.lock().keys().cloned().collect()
+        self.0.objects.lock().list_from(Bound::Unbounded).map(str::to_owned).collect()
     }
 
     /// Stores an object, and returns the one that it replaces.
     pub fn insert_object(&self, key: &str, data: Bytes) -> Option<Bytes> {
         self.repair_object(key);
-        self.0.objects.lock().insert(key.to_owned(), data)
+        self.0.objects.lock().insert(key, data)
     }
 
     /// Removes and returns an object.
@@ -416,13 +417,13 @@ impl SimStore {
         let objects = self.0.objects.lock();
         let start = token.as_deref().map_or(Bound::Included(prefix), Bound::Excluded);
         let mut matches = objects
-            .range::<str, _>((start, Bound::Unbounded))
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter_map(|(key, data)| match self.get_damage(key) {
+            .list_from(start)
+            .take_while(|key| key.starts_with(prefix))
+            .filter_map(|key| match self.get_damage(key) {
                 Some(ObjectDamage::Unlisted) => None,
-                damage => Some((key, apply_damage(data.clone(), damage)?)),
+                damage => Some((key, apply_damage(objects.get(key)?, damage)?)),
             })
-            .map(|(key, data)| ObjectInfo { key: key.clone(), length: data.len() as u64 });
+            .map(|(key, data)| ObjectInfo { key: key.to_owned(), length: data.len() as u64 });
         let objects: Vec<_> = matches.by_ref().take(self.0.config.list_page_size.max(1)).collect();
         let next_token = matches.next().and(objects.last()).map(|last| last.key.clone());
         ObjectPage { objects, next_token }

@@ -17,7 +17,7 @@ pub(super) struct FileOwner<'a> {
 }
 
 fn format_hash(text: &str, byte_count: usize) -> String {
-    hex::encode(&blake3::hash(text.as_bytes()).as_bytes()[..byte_count])
+    blake3::hash(text.as_bytes()).to_hex()[..2 * byte_count].to_owned()
 }
 
 pub(super) fn format_cluster_hash(cluster: &str) -> String {
@@ -34,13 +34,13 @@ pub(super) fn format_owner_prefix(key: &str) -> String {
     let mut segments = key.split('/').skip(1);
     let [cluster, directory, owner] = std::array::from_fn(|_| segments.next().unwrap_or_default());
     let owner_kind = if directory == "sessions" { "session" } else { "template" };
-    format!("{owner_kind}@{owner}@{}@", format_cluster_hash(cluster))
+    [owner_kind, "@", owner, "@", &format_cluster_hash(cluster), "@"].concat()
 }
 
 /// Returns the name of the cache file of the object `key`.
 pub fn format_cache_file_name(key: &str) -> String {
     let extension = if key.ends_with(".pack") { PACK_FILE_EXTENSION } else { ".manifest.cached" };
-    format!("{}{}{extension}", format_owner_prefix(key), format_hash(key, 16))
+    [&format_owner_prefix(key), &format_hash(key, 16), extension].concat()
 }
 
 /// Returns `None` if `name` does not identify its owner.

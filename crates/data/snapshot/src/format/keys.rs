@@ -66,7 +66,7 @@ pub fn format_session_prefix(cluster: &ClusterId, session: &SessionId) -> String
 impl KeySpace {
     fn format_root(&self, name: &str) -> String {
         let prefix = blake3::hash(name.as_bytes()).as_bytes()[0] % PREFIX_COUNT;
-        format!("{prefix:02x}/{}", self.cluster)
+        [&format!("{prefix:02x}"), "/", self.cluster.as_str()].concat()
     }
 
     pub(crate) fn format_marker_prefix(&self) -> String {
@@ -139,7 +139,7 @@ impl KeySpace {
     }
 
     pub(crate) fn format_session_prefix(&self, session: &SessionId) -> String {
-        format!("{}/sessions/{session}/", self.format_root(session.as_str()))
+        [&self.format_root(session.as_str()), "/sessions/", session.as_str(), "/"].concat()
     }
 
     /// Returns the prefix of the objects of each group of template names.
@@ -159,7 +159,7 @@ impl KeySpace {
 
     /// Returns the prefix of every upload of the template `name`.
     pub(crate) fn format_template_prefix(&self, name: &TemplateName) -> String {
-        format!("{}/templates/{name}/", self.format_root(name.as_str()))
+        [&self.format_root(name.as_str()), "/templates/", name.as_str(), "/"].concat()
     }
 
     /// Returns the prefix of every object that `origin`'s manifest can name directly.
@@ -184,11 +184,11 @@ impl KeySpace {
 
     pub(crate) fn format_manifest_key(&self, snapshot: &SnapshotRef) -> String {
         let id = hex::encode(truncate_hash(&snapshot.manifest.hash));
-        format!("{}{id}.manifest", self.format_writer_prefix(&snapshot.origin))
+        [&self.format_writer_prefix(&snapshot.origin), &id, ".manifest"].concat()
     }
 
     pub(crate) fn format_pack_key(&self, writer: &SnapshotOrigin, id: &Hash) -> String {
-        format!("{}{}.pack", self.format_writer_prefix(writer), hex::encode(id))
+        [&self.format_writer_prefix(writer), &hex::encode(id), ".pack"].concat()
     }
 
     /// Returns the writer of the pack or manifest `key` of this cluster. A template's lacks its platform.
