@@ -58,6 +58,9 @@ pub enum RestoreMode {
     Eager,
 }
 
+/// Limit on the pages in one reply of a migration's source.
+pub const MAX_MIGRATION_READ_BYTES: u32 = 1 << 20;
+
 /// Settings of a host agent.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
@@ -82,6 +85,8 @@ pub struct HostConfig {
     pub eviction_grace_period: Duration,
     /// Whether a drain migrates the VMs that are in use. Otherwise it evicts them too.
     pub migrates_vms: bool,
+    /// Size of one read from a migration's source: [`MAX_MIGRATION_READ_BYTES`], unless pages are scaled down.
+    pub migration_read_bytes: u32,
     /// When running VMs are saved without a request.
     pub checkpoints: CheckpointPolicy,
     /// The endpoint and bucket of its object store.

@@ -189,6 +189,7 @@ pub(crate) async fn run_host(arguments: HostArguments) -> anyhow::Result<()> {
         platform,
         eviction_grace_period: arguments.eviction_grace_period,
         migrates_vms: !arguments.evict_on_drain,
+        migration_read_bytes: sandplane_host::MAX_MIGRATION_READ_BYTES,
         checkpoints: CheckpointPolicy {
             idle_delay: arguments.checkpoint_idle_delay,
             interval: arguments.checkpoint_interval,

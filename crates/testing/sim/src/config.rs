@@ -47,6 +47,8 @@ pub struct ClusterConfig {
     pub eviction_grace_period: Duration,
     /// Whether drains migrate busy VMs. Disabled by default.
     pub migrates_vms: bool,
+    /// Size of one read from a migration's source.
+    pub migration_read_bytes: u32,
     /// When hosts save running VMs without a request. Disabled by default.
     pub checkpoints: CheckpointPolicy,
     /// Settings of each host's snapshot engine. By default, evictions read back instead of pinning.
@@ -106,6 +108,7 @@ impl Default for ClusterConfig {
             },
             eviction_grace_period: sandplane_host::DEFAULT_EVICTION_GRACE_PERIOD,
             migrates_vms: false,
+            migration_read_bytes: sandplane_host::MAX_MIGRATION_READ_BYTES,
             checkpoints: CheckpointPolicy::DISABLED,
             restore_mode: RestoreMode::Lazy,
             cache_bytes: sandplane_host::DEFAULT_CACHE_BYTES,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    ClusterState, Epoch, HostState, Session, SessionId, SessionState, SnapshotId, Term, VmKey,
+    ClusterState, Epoch, Host, HostState, Session, SessionId, SessionState, SnapshotId, Term, VmKey,
 };
 use sandplane_throttle::StoreModel;
 
@@ -17,6 +17,8 @@ pub struct Sample {
     pub session_counts: [usize; SessionState::ALL.len()],
     /// Number of hosts, indexed by `HostState as usize`.
     pub host_counts: [usize; HostState::ALL.len()],
+    /// Number of VMs on draining hosts.
+    pub draining_vm_count: u64,
     /// The largest number of open captures since the previous sample.
     pub upload_count: usize,
     /// Bytes that the store has received so far.
@@ -68,6 +70,8 @@ pub struct Metrics {
     /// Each eviction, from its commit until the session left `evicting`. A return that defers a drain
     /// does not end it.
     pub evictions: Vec<Span>,
+    /// Each migration that reached its last round, from that capture until a VM of the session ran.
+    pub handovers: Vec<Span>,
     /// Each start of a VM that ended in its activation.
     pub restores: Vec<Restore>,
     /// Each return of a user to an evicted session, until its first verified answer. Only a
@@ -104,6 +108,7 @@ pub(crate) struct MetricsRecorder {
     transitions: BTreeMap<SessionId, (SessionState, Duration)>,
     /// The epoch of each resuming session, and when it got that epoch.
     placements: BTreeMap<SessionId, (Epoch, Duration)>,
+    handover_times: BTreeMap<SessionId, Duration>,
     term: Option<Term>,
     peak_upload_count: usize,
 }
@@ -119,6 +124,16 @@ impl MetricsRecorder {
     pub(crate) fn end_upload(&mut self, now: Duration, key: &VmKey, id: SnapshotId) {
         if let Some(start) = self.capture_times.remove(&(key.clone(), id)) {
             self.metrics.uploads.push(Span { start, duration: now - start });
+        }
+    }
+
+    pub(crate) fn start_handover(&mut self, now: Duration, id: &SessionId) {
+        self.handover_times.entry(id.clone()).or_insert(now);
+    }
+
+    pub(crate) fn end_handover(&mut self, now: Duration, id: &SessionId) {
+        if let Some(start) = self.handover_times.remove(id) {
+            self.metrics.handovers.push(Span { start, duration: now - start });
         }
     }
 
@@ -162,6 +177,11 @@ impl MetricsRecorder {
             time,
             session_counts: std::array::from_fn(|it| state.count_sessions(SessionState::ALL[it])),
             host_counts,
+            draining_vm_count: state
+                .hosts()
+                .filter(|host| host.is_draining())
+                .map(Host::vm_count)
+                .sum(),
             upload_count: std::mem::replace(&mut self.peak_upload_count, self.capture_times.len()),
             uploaded_bytes: store.upload_link().get_total_bytes(),
             downloaded_bytes: store.download_link().get_total_bytes(),

@@ -312,6 +312,7 @@ impl Cluster {
             platform: None,
             eviction_grace_period: settings.eviction_grace_period,
             migrates_vms: settings.migrates_vms,
+            migration_read_bytes: settings.migration_read_bytes,
             checkpoints: settings.checkpoints,
             store_address: self.format_store_address(Node::Host(number), Node::Replica(1)),
             snapshot: settings.engine.clone(),

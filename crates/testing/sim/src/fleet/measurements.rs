@@ -69,6 +69,21 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     }),
     ("wave_evictions", |run| Some(run.list_wave_evictions().len() as f64)),
     ("wave_eviction_p99_seconds", |run| compute_seconds(&run.list_wave_evictions(), 0.99)),
+    ("peak_draining_vms", |run| run.find_peak(|sample| sample.draining_vm_count as usize)),
+    ("drain_seconds", |run| {
+        let samples = &run.report.metrics.samples;
+        let last_index = samples.iter().rposition(|sample| sample.draining_vm_count > 0)?;
+        Some(
+            samples
+                .get(last_index + 1)?
+                .time
+                .checked_sub(*run.find_last_wave()?.start())?
+                .as_secs_f64(),
+        )
+    }),
+    ("handovers", |run| Some(run.report.metrics.handovers.len() as f64)),
+    ("handover_p50_seconds", |run| compute_seconds(&run.report.metrics.handovers, 0.5)),
+    ("handover_p99_seconds", |run| compute_seconds(&run.report.metrics.handovers, 0.99)),
     ("uploaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.uploaded_bytes)),
     ("downloaded_gigabytes", |run| run.measure_gigabytes(|sample| sample.downloaded_bytes)),
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),

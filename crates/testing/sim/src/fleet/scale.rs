@@ -111,6 +111,9 @@ impl<'a> Scale<'a> {
             },
             restore_mode: settings.restore_mode,
             migrates_vms: settings.migrate_on_drain,
+            migration_read_bytes: (self.to_simulated_bytes(defaults.migration_read_bytes.into())
+                as u32)
+                .max(self.data.page_bytes),
             engine: self.create_engine_config(),
             cache_bytes: self.to_cached_bytes(host.cache_size.0),
             page_bytes: self.data.page_bytes,

@@ -28,6 +28,12 @@ impl Monitor {
             return self.report_result(None, check_foreign_vm_event(host, event));
         }
         self.record_metrics(|recorder, now| match event {
+            VmEvent::Captured { id: snapshot, .. }
+                if snapshot.is_migration_round() && !vm.can_run() =>
+            {
+                recorder.start_handover(now, id)
+            }
+            VmEvent::Ran { .. } => recorder.end_handover(now, id),
             VmEvent::Captured { id, .. } | VmEvent::CaptureReleased { id }
                 if id.is_migration_round() => {}
             VmEvent::Captured { id, .. } => recorder.start_upload(now, vm.key(), id),

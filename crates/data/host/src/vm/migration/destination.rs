@@ -14,13 +14,11 @@ use sandplane_runtime::Backoff;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Device, PageSets, Vm};
 
-use super::{
-    CHECKSUM_HEADER, MAX_READ_BYTES, MigrationRequest, Round, Step, create_error, decode_round,
-};
+use super::{CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, decode_round};
 use crate::host::{Host, VmSlot};
 
-/// After a round of at most this size, the next has little more than the writes of one round trip.
-const SMALL_ROUND_BYTES: u64 = 256 << 10;
+/// After a round of at most one read divided by this, the next has little more than the writes of one round trip.
+const SMALL_ROUND_DIVISOR: u32 = 4;
 /// Limit on the rounds while the source serves.
 const MAX_PRECOPY_ROUNDS: u32 = 8;
 const READ_CONCURRENCY: usize = 4;
@@ -81,7 +79,9 @@ pub(crate) async fn receive_vm(
         if !is_converging {
             record_coverage("migration_did_not_converge");
         }
-        (previous_bytes, is_last) = (byte_count, byte_count <= SMALL_ROUND_BYTES || !is_converging);
+        let is_small =
+            byte_count <= (host.config.migration_read_bytes / SMALL_ROUND_DIVISOR).into();
+        (previous_bytes, is_last) = (byte_count, is_small || !is_converging);
     }
     unreachable!("the last round returns")
 }
@@ -105,7 +105,7 @@ impl Destination<'_> {
     /// Returns the size of `pages`.
     async fn copy_pages(&self, round_number: u32, pages: &PageSets) -> Result<u64, ApiError> {
         let page_bytes = self.vm.geometry().page_bytes;
-        let batch_size = (MAX_READ_BYTES / page_bytes) as usize;
+        let batch_size = (self.host.config.migration_read_bytes / page_bytes) as usize;
         let mut batches = Vec::new();
         for device in Device::ALL {
             let mut indexes = pages[device as usize].iter().peekable();

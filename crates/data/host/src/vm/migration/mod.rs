@@ -15,9 +15,6 @@ use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_vm::{Device, PageSets};
 
-/// Limit on the pages in one reply.
-const MAX_READ_BYTES: u32 = 1 << 20;
-
 #[derive(Clone, Debug, Numbered)]
 pub(crate) struct MigrationRequest {
     #[tag(1, required)]

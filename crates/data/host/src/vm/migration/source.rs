@@ -14,9 +14,8 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
 use sandplane_vm::{Capture, Device, Vm};
 
-use super::{
-    CHECKSUM_HEADER, MAX_READ_BYTES, MigrationRequest, Round, Step, create_error, encode_round,
-};
+use super::{CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, encode_round};
+use crate::MAX_MIGRATION_READ_BYTES;
 use crate::host::{Host, VmSlot};
 
 /// A request waits this long for the VM, and is then answered with no round.
@@ -171,9 +170,9 @@ impl Source {
         pages: &RoaringBitmap,
     ) -> Result<Bytes, ApiError> {
         let length = pages.len() * u64::from(self.vm.geometry().page_bytes);
-        if length > MAX_READ_BYTES.into() {
+        if length > MAX_MIGRATION_READ_BYTES.into() {
             return Err(ErrorCode::TooLarge.with_message(format_args!(
-                "pages has {length} bytes, and the limit is {MAX_READ_BYTES}"
+                "pages has {length} bytes, and the limit is {MAX_MIGRATION_READ_BYTES}"
             )));
         }
         let capture = match &*self.latest_round.lock().await {
