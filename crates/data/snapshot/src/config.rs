@@ -69,6 +69,9 @@ pub struct EngineConfig {
     pub prefetch_concurrency: usize,
     /// Maximum uncompressed size of the pages of one background read.
     pub prefetch_read_bytes: u32,
+    /// How long a VM runs before the packs that the cache holds are installed, unless it faults often. It
+    /// needs `pins_packs`. See `journal/restore-cost.md`.
+    pub cached_install_delay: Duration,
     /// Whether a read of a pack's first frame includes the pack's index, which otherwise takes a request
     /// of its own. Turn it off only where an index is about as long as its pages.
     pub prefetches_indexes: bool,
@@ -111,6 +114,7 @@ impl Default for EngineConfig {
             prefetch_buffer_bytes: 256 << 20,
             prefetch_concurrency: 64,
             prefetch_read_bytes: 8 << 20,
+            cached_install_delay: Duration::from_secs(30),
             prefetches_indexes: true,
             pins_packs: true,
             max_pin_age: Duration::from_secs(6 * 3600),

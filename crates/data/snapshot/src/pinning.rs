@@ -69,7 +69,7 @@ impl SnapshotEngine {
 }
 
 impl Shared {
-    fn get_pinning_cache(&self) -> Option<&Arc<ObjectCache>> {
+    pub(crate) fn get_pinning_cache(&self) -> Option<&Arc<ObjectCache>> {
         self.cache.as_ref().filter(|_| self.config.pins_packs)
     }
 }

@@ -88,9 +88,12 @@ async fn read_back(
     host.observe(&slot, observation);
 }
 
+/// Returns the pages of which the host has no copy to protect.
 async fn fetch_missing_pages(host: &Host, slot: &VmSlot) -> Option<PageSets> {
-    slot.paging.lock().upgrade()?;
+    let paging = slot.paging.lock().upgrade()?;
     let pager = slot.vm.lock().as_ref()?.get_pager()?;
     let result = host.runtime.timeout(MISSING_PAGES_TIMEOUT, pager.get_missing_pages()).await;
-    Some(result.ok()?.ok()?.pages)
+    let mut pages = result.ok()?.ok()?.pages;
+    paging.remove_deferred_pages(&mut pages);
+    Some(pages)
 }

@@ -45,6 +45,7 @@ impl PageLoader {
     /// Installs the page of `fault` and returns `true`, if that needs no request to the store.
     pub async fn serve_cached_fault(&self, fault: PageFault) -> Result<bool, RestoreError> {
         let (_, pack, frame) = self.plan_fault(fault)?;
+        self.deferral.record_fault();
         let operation = Operation::for_class(&self.engine, IoClass::Fault);
         self.load_cached_range(&operation, &pack, &frame).await
     }

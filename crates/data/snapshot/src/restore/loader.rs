@@ -13,6 +13,7 @@ use sandplane_lifecycle::SnapshotRef;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Geometry, Pager};
 
+use super::deferral::Deferral;
 use super::faults::ReadAround;
 use super::install::InstallQueue;
 use super::source::PageSource;
@@ -32,6 +33,9 @@ const MAX_DECODED_READS: u64 = 4;
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoadScope {
+    /// Like `Session`, but leaves the unpredicted packs that the cache holds intact. See
+    /// [`PageLoader::wait_for_deferred_pages`].
+    Uncached,
     /// The session's own pages, and the template pages that it is predicted to need. The template
     /// goes to the host's cache if it is admitted there.
     Session,
@@ -52,6 +56,7 @@ pub struct PageLoader {
     pub(super) read_around: Mutex<ReadAround>,
     pub(super) store_fault_count: AtomicU32,
     pub(super) install_queue: InstallQueue,
+    pub(super) deferral: Deferral,
     /// The pages that the restore installs before the activation.
     pub(super) claimed_pages: RoaringBitmap,
     /// Set once `claimed_pages` are installed.
@@ -81,6 +86,7 @@ impl PageLoader {
             read_around: Mutex::default(),
             store_fault_count: AtomicU32::new(0),
             install_queue: InstallQueue::default(),
+            deferral: Deferral::default(),
             claimed_pages: RoaringBitmap::new(),
             working_set_end: Signal::default(),
             has_vm: true,
@@ -147,16 +153,30 @@ impl PageLoader {
             self.refresh_missing_pages().await?;
         }
         let source = &self.source;
-        let mut tiers = source.list_tiers(self.engine.io.window.get_round_trip_bytes());
-        if scope == LoadScope::All {
-            let packs = source.select_template_packs(&source.template_pages);
-            tiers.push(Tier { class: IoClass::Template, packs });
+        let cached_count = source.own_packs.iter().filter(|it| self.has_cache_file(it)).count();
+        let round_trip_bytes = match 2 * cached_count > source.own_packs.len() {
+            true => 0,
+            false => self.engine.io.window.get_round_trip_bytes(),
+        };
+        let mut tiers = source.list_tiers(round_trip_bytes);
+        match scope {
+            LoadScope::Uncached => self.defer_cached_packs(&mut tiers),
+            LoadScope::Session => {}
+            LoadScope::All => {
+                let packs = source.select_template_packs(&source.template_pages);
+                tiers.push(Tier { class: IoClass::Template, packs });
+            }
         }
-        let corruption = self.load_tiers(&tiers, scope).await?;
-        if corruption.is_none() {
+        let mut corruption = self.load_tiers(&tiers, scope).await?;
+        if scope == LoadScope::Uncached {
+            let tier = Tier { class: IoClass::Session, packs: self.take_incomplete_packs().await };
+            corruption = self.load_tiers(&[tier], scope).await?.or(corruption);
+        }
+        if corruption.is_none() && self.missing_pages.lock().is_disjoint(&source.own_pages) {
+            self.deferral.release_packs();
             source.own_packs.iter().for_each(|pack| pack.hash_slot.clear_hashes());
         }
-        if let Some(template) = source.template.as_ref().filter(|_| scope == LoadScope::Session) {
+        if let Some(template) = source.template.as_ref().filter(|_| scope != LoadScope::All) {
             Operation::for_class(&self.engine, IoClass::Template).cache_template(template).await?;
         }
         corruption.map_or(Ok(()), Err)
@@ -202,7 +222,7 @@ impl PageLoader {
             operation.promotion = promotion.clone();
             operation.decode_limit = Some(decode_limit.clone());
             match scope {
-                LoadScope::Session => operation,
+                LoadScope::Uncached | LoadScope::Session => operation,
                 LoadScope::All => operation.with_unreadable_objects_rejected(),
             }
         };
@@ -216,7 +236,10 @@ impl PageLoader {
             let (operation, pack) = (&operations[tier], &tiers[tier].packs[index]);
             let pages = (&pack.pages & &*self.missing_pages.lock()) - &planned_pages;
             planned_pages |= &pages;
-            let read_bytes = match operation.class.is_urgent() {
+            // Smaller reads of the cache cost no request, and decode on more cores.
+            let is_cached_prediction =
+                operation.class == IoClass::Predicted && self.has_cache_file(pack);
+            let read_bytes = match operation.class.is_urgent() || is_cached_prediction {
                 true => config.urgent_batch_bytes,
                 false => config.prefetch_read_bytes,
             };

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage.md#restore` describes the phases and why each is safe.
 
+mod deferral;
 mod eager;
 mod extraction;
 mod faults;

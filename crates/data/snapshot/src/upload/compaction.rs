@@ -11,13 +11,15 @@ use super::base::Base;
 use super::batch::Purpose;
 use super::prediction::Prediction;
 use super::{AttemptError, Upload};
-use crate::UploadError;
 use crate::format::address::split_page_sets;
 use crate::store::reader::PackPages;
+use crate::{EngineConfig, UploadError};
 
 /// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
 /// margin keeps the true figure below 200.
 const MAX_STORED_PERCENT: u64 = 190;
+/// Above this, one more period of writes may exceed [`MAX_STORED_PERCENT`].
+const EARLY_STORED_PERCENT: u64 = 160;
 /// A pack is small if its live pages fill less than one in this many of a full pack's.
 const SMALL_PACK_DIVISOR: u64 = 8;
 /// Small packs are merged when a snapshot inherits more than this many.
@@ -26,6 +28,25 @@ const MAX_SMALL_PACKS: usize = 32;
 /// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
 pub(super) fn is_sparse(source: &PackPages) -> bool {
     source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
+}
+
+fn is_small(source: &PackPages, config: &EngineConfig) -> bool {
+    let full_pages = config.pages_per_pack(source.pack.layout.page_bytes);
+    source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
+}
+
+/// Returns the live pages of those of a snapshot's `packs` that its successor may have to compact.
+pub(crate) fn predict_victim_pages(packs: &[PackPages], config: &EngineConfig) -> RoaringBitmap {
+    let exceeds_margin = |packs: &[PackPages]| {
+        let live_bytes: u64 = packs.iter().map(PackPages::estimate_stored_bytes).sum();
+        let stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
+        stored_bytes * 100 > live_bytes * EARLY_STORED_PERCENT
+    };
+    let is_due = exceeds_margin(packs);
+    let is_victim = |source: &&PackPages| {
+        is_small(source, config) || is_due && exceeds_margin(std::slice::from_ref(source))
+    };
+    packs.iter().filter(is_victim).fold(RoaringBitmap::new(), |pages, source| pages | &source.pages)
 }
 
 impl Upload<'_> {
@@ -127,10 +148,8 @@ impl Upload<'_> {
         };
         let mut victims: Vec<PackPages> = packs.extract_if(.., select_victim).collect();
 
-        let full_pages = self.operation.engine.config.pages_per_pack(self.geometry.page_bytes);
-        let is_small = |source: &PackPages| {
-            is_candidate(source) && source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
-        };
+        let config = &self.operation.engine.config;
+        let is_small = |source: &PackPages| is_candidate(source) && is_small(source, config);
         if packs.iter().filter(|source| is_small(source)).count() > MAX_SMALL_PACKS {
             victims.extend(packs.extract_if(.., |source| is_small(source)));
         }

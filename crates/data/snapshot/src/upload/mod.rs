@@ -29,6 +29,7 @@ use sandplane_vm::{Capture, Geometry};
 pub use self::access_log::{AccessLog, VmStart, WorkingSetHint};
 use self::base::Base;
 use self::batch::Purpose;
+pub(crate) use self::compaction::predict_victim_pages;
 pub use self::handle::{UploadHandle, UploadStatus};
 pub use self::rewrite::Rewrite;
 use self::scheduler::QueuedUpload;

@@ -1,5 +1,6 @@
 //! Lazy restore, hedged reads and the cache.
 
+mod deferral;
 mod disk_space;
 mod io_scheduler;
 mod rewrites;

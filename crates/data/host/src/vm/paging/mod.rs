@@ -10,15 +10,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Observation, SnapshotRef};
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{LoadScope, PageLoader, RestoreError};
 use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
-use sandplane_vm::{Geometry, Pager, Vm, VmError};
+use sandplane_vm::{Geometry, PageSets, Pager, Vm, VmError};
 use tokio::sync::{Notify, OnceCell};
 
 pub(crate) use self::rewrite::MissingPageSupply;
@@ -104,8 +105,28 @@ impl Paging {
         if buggify("background_load_delayed") {
             self.host.runtime.sleep(BUGGIFY_DELAY).await;
         }
-        self.load_with_retries(LoadScope::Session).await;
+        self.load_with_retries(LoadScope::Uncached).await;
         self.host.record_phase(RestorePhase::StoreDependence, started_at);
+        let mut waits: FuturesUnordered<_> = (self.list_loaders())
+            .map(|loader| async move { loader.wait_for_deferred_pages().await })
+            .collect();
+        if waits.by_ref().any(future::ready).await {
+            drop(waits);
+            self.load_with_retries(LoadScope::Session).await;
+        }
+    }
+
+    fn list_loaders(&self) -> impl Iterator<Item = Arc<PageLoader>> + use<> {
+        [self.base_loader.get().cloned().flatten(), self.get_saved_loader()].into_iter().flatten()
+    }
+
+    /// Removes the pages that wait in the cache for their install from `missing_pages`.
+    pub(crate) fn remove_deferred_pages(&self, missing_pages: &mut PageSets) {
+        for loader in self.list_loaders() {
+            for (pages, deferred) in missing_pages.iter_mut().zip(loader.get_deferred_pages()) {
+                *pages -= deferred;
+            }
+        }
     }
 
     async fn load_with_retries(&self, scope: LoadScope) {
