@@ -1,14 +1,20 @@
 //! Files in a locked directory.
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, fstatfs, openat2};
+use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, retry_on_intr};
 use sandplane_runtime::{Disk, DiskSpace, File};
+
+/// Copying this much from the page cache takes less time than a switch to another thread and back.
+const MAX_INLINE_READ_BYTES: usize = 256 << 10;
 
 /// An exclusive lock on a directory, held until it is dropped or the process ends.
 #[derive(Debug)]
@@ -68,9 +74,31 @@ fn read_range(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> 
     if length as u64 > file.metadata()?.len().saturating_sub(offset) {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let mut data = vec![0; length];
-    file.read_exact_at(&mut data, offset)?;
+    let mut data = Vec::with_capacity(length);
+    while data.len() < length {
+        let position = offset + data.len() as u64;
+        if retry_on_intr(|| pread(file, spare_capacity(&mut data), position))? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    data.truncate(length);
     Ok(data.into())
+}
+
+/// Returns `None` unless the kernel has the file's name and the whole range in memory.
+fn read_resident_range(path: &Path, offset: u64, length: usize) -> Option<Bytes> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+    let mut data = vec![0; length];
+    let mut read = |flags| preadv2(&file, &mut [IoSliceMut::new(&mut data)], offset, flags);
+    let result = match read(ReadWriteFlags::NOWAIT) {
+        // tmpfs refuses the flag, and has no device to wait for.
+        Err(Errno::OPNOTSUPP) if fstatfs(&file).ok()?.f_type == libc::TMPFS_MAGIC => {
+            read(ReadWriteFlags::empty())
+        }
+        result => result,
+    };
+    (result == Ok(length)).then(|| data.into())
 }
 
 /// A [`Disk`] on a directory, which stays locked while the disk or one of its files is open.
@@ -141,6 +169,11 @@ impl Disk for DirectoryDisk {
 
     async fn read_file_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         let path = self.resolve_name(name)?;
+        if length <= MAX_INLINE_READ_BYTES
+            && let Some(data) = read_resident_range(&path, offset, length)
+        {
+            return Ok(data);
+        }
         self.run_locked(move |_| read_range(&fs::File::open(path)?, offset, length)).await
     }
 

@@ -1,13 +1,14 @@
 //! Tasks and CPU work on tokio.
 
 use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use sandplane_runtime::{CpuWork, Instant, Scheduler};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::clock::{Sleep, TIMERS, read_boot_clock};
 use crate::hardware_clock::HARDWARE_CLOCK;
@@ -52,14 +53,21 @@ impl Scheduler for TokioScheduler {
     }
 
     fn spawn_compute(&self, _: CpuWork, job: Box<dyn FnOnce() + Send>) {
+        let handle = self.handle.clone();
+        let start_job = move |permit: OwnedSemaphorePermit| {
+            handle.spawn_blocking(move || {
+                let _permit = permit;
+                if catch_unwind(AssertUnwindSafe(job)).is_err() {
+                    // The job's caller would wait forever. The panic message is already printed.
+                    std::process::abort();
+                }
+            });
+        };
         let permits = self.compute_permits.clone();
-        self.handle.spawn(async move {
-            let _permit = permits.acquire().await;
-            if tokio::task::spawn_blocking(job).await.is_err_and(|error| error.is_panic()) {
-                // The job's caller would wait forever. The panic message is already printed.
-                std::process::abort();
-            }
-        });
+        match permits.clone().try_acquire_owned() {
+            Ok(permit) => start_job(permit),
+            Err(_) => drop(self.handle.spawn(permits.acquire_owned().map_ok(start_job))),
+        }
     }
 
     fn get_core_count(&self) -> usize {

@@ -13,6 +13,7 @@ use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::PageSets;
+use twox_hash::XxHash3_64;
 
 use crate::cache::{FileVersion, PinState};
 use crate::engine::Shared;
@@ -27,6 +28,15 @@ use crate::{ObjectCache, RestoreError, SnapshotEngine};
 
 /// Limit on the requests that complete one cached pack. More ranges are read as one.
 const MAX_MISSING_RANGES: usize = 4;
+
+/// One read of a pack's cache file.
+struct Inspection {
+    version: FileVersion,
+    /// The ranges that the file lacks or has damaged.
+    invalid_ranges: Vec<Range<u64>>,
+    /// The XXH3 hash of the bytes that were read.
+    checksum: u64,
+}
 
 /// Returns the ranges that complete a pack of `length` bytes. `invalid_ranges` is `None` if it is not cached.
 fn plan_downloads(invalid_ranges: Option<&[Range<u64>]>, length: u64) -> Vec<Range<u64>> {
@@ -99,7 +109,7 @@ impl Operation<'_> {
             return Ok(cache.pin_pack(&key, length, version).await);
         }
         let mut inspection = self.inspect_cached_pack(cache, source).await;
-        let ranges = plan_downloads(inspection.as_ref().map(|(_, ranges)| &**ranges), length);
+        let ranges = plan_downloads(inspection.as_ref().map(|it| &*it.invalid_ranges), length);
         let download_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
         if state.is_none() && (1..=max_download_bytes).contains(&download_bytes) {
             let cache_range = async |range: Range<u64>| {
@@ -111,10 +121,12 @@ impl Operation<'_> {
             inspection = self.inspect_cached_pack(cache, source).await;
         }
         match inspection {
-            Some((version, ranges))
-                if ranges.is_empty() || is_bug_planted("r30_pin_is_not_verified") =>
+            Some(Inspection { version, invalid_ranges, checksum })
+                if invalid_ranges.is_empty() || is_bug_planted("r30_pin_is_not_verified") =>
             {
-                Ok(cache.pin_pack(&key, length, version).await)
+                let is_pinned = cache.pin_pack(&key, length, version).await;
+                cache.set_pin_checksum(&key, checksum);
+                Ok(is_pinned)
             }
             _ => {
                 cache.mark_pin_unreliable(&key);
@@ -123,25 +135,32 @@ impl Operation<'_> {
         }
     }
 
-    /// Returns the ranges of the pack that its cache file lacks or has damaged, or `None` if that is unknown.
+    /// Returns `None` if the pack's cache file cannot be read, or its defect cannot be located.
     async fn inspect_cached_pack(
         &self,
         cache: &ObjectCache,
         source: &PackPages,
-    ) -> Option<(FileVersion, Vec<Range<u64>>)> {
+    ) -> Option<Inspection> {
         let (key, pack) = (self.format_pack_key(source), source.pack.clone());
         let _reservation = self.engine.io.reserve_buffer(IoClass::Upload, pack.length()).await;
         let version = cache.get_file_version(&key)?;
         let length = version.length.min(pack.length());
         let data = cache.read_range(IoClass::Upload, &key, 0..length).await?;
-        let find_ranges = move || match verify_pack(pack.id, &data) {
-            Ok(_) => Some(Vec::new()),
-            // Without an invalid range, only the hash of all frames has shown the defect.
-            Err(_) => Some(pack.find_invalid_ranges(0..pack.length(), &data))
-                .filter(|ranges| !ranges.is_empty()),
+        let pinned_checksum = cache.get_pin_checksum(&key);
+        let inspect = move || {
+            // Verified bytes can only change by accident, which a fast checksum detects.
+            let checksum = XxHash3_64::oneshot(&data);
+            let is_intact =
+                pinned_checksum == Some(checksum) || verify_pack(pack.id, &data).is_ok();
+            let invalid_ranges = match is_intact {
+                true => Vec::new(),
+                // Without an invalid range, only the hash of all frames has shown the defect.
+                false => Some(pack.find_invalid_ranges(0..pack.length(), &data))
+                    .filter(|ranges| !ranges.is_empty())?,
+            };
+            Some(Inspection { version, invalid_ranges, checksum })
         };
-        let work = CpuWork::Serialize(length);
-        Some((version, self.engine.io.compute(IoClass::Upload, work, find_ranges).await?))
+        self.engine.io.compute(IoClass::Upload, CpuWork::Serialize(length), inspect).await
     }
 
     async fn download_pack_range(

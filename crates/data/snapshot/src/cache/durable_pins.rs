@@ -49,12 +49,23 @@ pub struct DurablePin {
     /// The time of the next scrub, if that depends on neither the pin's age nor the budget.
     pub(super) due_at: Option<Instant>,
     pub(crate) failure_count: u32,
+    /// The XXH3 hash of the pack, if this agent has verified it.
+    pub(super) checksum: Option<u64>,
 }
 
 impl DurablePin {
     fn new(key: String, length: u64, now: Instant) -> Self {
         let state = PinState::Unsynced;
-        Self { key, length, state, number: 0, created_at: now, due_at: None, failure_count: 0 }
+        Self {
+            key,
+            length,
+            state,
+            number: 0,
+            created_at: now,
+            due_at: None,
+            failure_count: 0,
+            checksum: None,
+        }
     }
 }
 
@@ -112,6 +123,14 @@ impl ObjectCache {
 
     pub(crate) fn get_pin_state(&self, key: &str) -> Option<PinState> {
         Some(self.index.lock().get_durable_pin(&format_cache_file_name(key))?.state)
+    }
+
+    pub(crate) fn get_pin_checksum(&self, key: &str) -> Option<u64> {
+        self.index.lock().get_durable_pin(&format_cache_file_name(key))?.checksum
+    }
+
+    pub(crate) fn set_pin_checksum(&self, key: &str, checksum: u64) {
+        self.update_pin(key, |pin| pin.checksum = Some(checksum));
     }
 
     /// Returns whether the budget has room for another pin of `length` bytes.

@@ -28,6 +28,8 @@ use self::window::BulkWindow;
 pub(crate) use self::window::{BulkQueue, BulkSlot};
 use crate::EngineConfig;
 
+/// Limit on the frames that a cached fault decodes. A further one takes about half as long as another fault.
+pub(crate) const MAX_FAULT_FRAMES: u32 = 3;
 /// Number of VMs whose loads use the elevated queue at a time.
 const MAX_PROMOTED_VMS: u64 = 2;
 /// One core in this many is reserved for the urgent classes.
@@ -100,10 +102,15 @@ impl IoScheduler {
         work: CpuWork,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if class == IoClass::Fault
-            && matches!(work, CpuWork::Decompress(bytes) if bytes <= self.frame_bytes)
-        {
-            // One frame takes less time than a switch to another thread and back.
+        let is_small = match work {
+            CpuWork::Decompress(bytes) => {
+                class == IoClass::Fault && bytes <= self.frame_bytes * u64::from(MAX_FAULT_FRAMES)
+            }
+            CpuWork::Serialize(bytes) => class.is_urgent() && bytes <= self.frame_bytes,
+            _ => false,
+        };
+        if is_small {
+            // On a busy host that takes less time than a switch to another thread and back.
             return job();
         }
         let cores = if class.is_urgent() { &self.urgent_cores } else { &self.shared_cores };

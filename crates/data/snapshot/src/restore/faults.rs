@@ -8,7 +8,7 @@ use sandplane_vm::PageFault;
 
 use crate::format::address::get_address;
 use crate::format::pack::FrameRead;
-use crate::io::{IoClass, hold_during_install};
+use crate::io::{IoClass, MAX_FAULT_FRAMES, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{PageLoader, RestoreError};
@@ -26,7 +26,7 @@ pub(super) struct ReadAround {
 /// Where the page of a fault came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ServedFault {
-    /// The cache, or a download that waits for its install. Only the page's frame was installed; see
+    /// The cache, or a download that waits for its install. At most a few frames were installed; see
     /// [`PageLoader::read_ahead`].
     #[default]
     Cache,
@@ -44,10 +44,26 @@ impl PageLoader {
 
     /// Installs the page of `fault` and returns `true`, if that needs no request to the store.
     pub async fn serve_cached_fault(&self, fault: PageFault) -> Result<bool, RestoreError> {
-        let (_, pack, frame) = self.plan_fault(fault)?;
+        let (address, pack, frame) = self.plan_fault(fault)?;
         self.deferral.record_fault();
         let operation = Operation::for_class(&self.engine, IoClass::Fault);
-        self.load_cached_range(&operation, &pack, &frame).await
+        let run = self.plan_read(&pack, address, &self.extend_to_run(&pack, &frame.pages));
+        // The cache can lack a later frame of the run.
+        Ok(run.pages.len() > frame.pages.len()
+            && self.load_cached_range(&operation, &pack, &run).await?
+            || self.load_cached_range(&operation, &pack, &frame).await?)
+    }
+
+    /// Returns `frame_pages`, and the missing pages of `pack` at the addresses that follow them.
+    fn extend_to_run(&self, pack: &PackPages, frame_pages: &RoaringBitmap) -> RoaringBitmap {
+        let read_around_count = self.engine.config.read_around_bytes / self.geometry.page_bytes;
+        let frame_size = pack.pack.layout.pages_per_frame;
+        let frame_count = (read_around_count / 2 / frame_size).clamp(1, MAX_FAULT_FRAMES);
+        let last_address = frame_pages.max().expect("a frame holds the page of its fault");
+        let end_address = last_address.saturating_add((frame_count - 1) * frame_size);
+        let missing_pages = self.missing_pages.lock();
+        let later_pages = pack.pages.range(last_address..=end_address);
+        later_pages.filter(|page| missing_pages.contains(*page)).chain(frame_pages).collect()
     }
 
     /// Returns the address of `fault`, its pack and the read of its frame.

@@ -14,9 +14,9 @@ use crate::format::address::{split_batches, split_devices};
 use crate::io::{INSTALL_TIMEOUT, IoClass, PrioritySemaphore};
 use crate::{PageLoader, RestoreError};
 
-/// A VM receives this many chunks of its working set at a time, or half as many bulk ones, so that bulk
-/// installs take little from a running guest. The install of a fault waits for neither.
-const MAX_CONCURRENT_CHUNKS: u64 = 4;
+/// A VM receives this many chunks of its working set at a time, half as many predicted ones, or a quarter
+/// as many others, so that those take little from a running guest. The install of a fault waits for neither.
+const MAX_CONCURRENT_CHUNKS: u64 = 8;
 /// Each stall doubles a VM's install timeout, at most this often, so a slow VM stops stalling.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
@@ -51,7 +51,11 @@ impl PageLoader {
     ) -> Result<(), RestoreError> {
         let (queue, page_bytes) = (&self.install_queue, self.geometry.page_bytes);
         let chunk_size = (self.engine.config.install_chunk_bytes / page_bytes).max(1);
-        let units = if class.is_urgent() { 1 } else { 2 };
+        let units = match class {
+            IoClass::Fault | IoClass::WorkingSet => 1,
+            IoClass::Predicted => 2,
+            _ => 4,
+        };
         for chunk in split_batches(addresses.clone(), chunk_size) {
             let chunk_data = data.split_to(chunk.len() as usize * page_bytes as usize);
             let slot = (class != IoClass::Fault).then(|| queue.slots.acquire(class, units));
