@@ -18,8 +18,8 @@ use crate::{EngineConfig, UploadError};
 /// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
 /// margin keeps the true figure below 200.
 const MAX_STORED_PERCENT: u64 = 190;
-/// Above this, one more period of writes may exceed [`MAX_STORED_PERCENT`].
-const EARLY_STORED_PERCENT: u64 = 160;
+/// A restore prepares for a period that adds this percentage of the live bytes. The next one catches up with more.
+const PERIOD_GROWTH_PERCENT: u64 = 20;
 /// A pack is small if its live pages fill less than one in this many of a full pack's.
 const SMALL_PACK_DIVISOR: u64 = 8;
 /// Small packs are merged when a snapshot inherits more than this many.
@@ -30,6 +30,22 @@ pub(super) fn is_sparse(source: &PackPages) -> bool {
     source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
 }
 
+/// Returns the share of the pack's pages that are live, in units of 2^-32.
+fn measure_fill(source: &PackPages) -> u64 {
+    (source.pages.len() << 32) / source.pack.layout.pages.len()
+}
+
+fn count_obsolete_bytes(source: &PackPages) -> u64 {
+    source.pack.length() - source.estimate_stored_bytes()
+}
+
+/// Returns the stored bytes of `packs` above `max_percent` of their live bytes.
+fn count_excess_bytes(packs: &[PackPages], max_percent: u64) -> u64 {
+    let live_bytes: u64 = packs.iter().map(PackPages::estimate_stored_bytes).sum();
+    let stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
+    stored_bytes.saturating_sub(live_bytes * max_percent / 100)
+}
+
 fn is_small(source: &PackPages, config: &EngineConfig) -> bool {
     let full_pages = config.pages_per_pack(source.pack.layout.page_bytes);
     source.pages.len() * SMALL_PACK_DIVISOR < full_pages.into()
@@ -37,16 +53,17 @@ fn is_small(source: &PackPages, config: &EngineConfig) -> bool {
 
 /// Returns the live pages of those of a snapshot's `packs` that its successor may have to compact.
 pub(crate) fn predict_victim_pages(packs: &[PackPages], config: &EngineConfig) -> RoaringBitmap {
-    let exceeds_margin = |packs: &[PackPages]| {
-        let live_bytes: u64 = packs.iter().map(PackPages::estimate_stored_bytes).sum();
-        let stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
-        stored_bytes * 100 > live_bytes * EARLY_STORED_PERCENT
-    };
-    let is_due = exceeds_margin(packs);
-    let is_victim = |source: &&PackPages| {
-        is_small(source, config) || is_due && exceeds_margin(std::slice::from_ref(source))
-    };
-    packs.iter().filter(is_victim).fold(RoaringBitmap::new(), |pages, source| pages | &source.pages)
+    let mut excess_bytes = count_excess_bytes(packs, MAX_STORED_PERCENT - PERIOD_GROWTH_PERCENT);
+    let mut packs: Vec<_> = packs.iter().filter(|source| !source.is_working_set).collect();
+    packs.sort_by_cached_key(|source| measure_fill(source));
+    let mut pages = RoaringBitmap::new();
+    for source in packs {
+        if excess_bytes > 0 || is_small(source, config) {
+            excess_bytes = excess_bytes.saturating_sub(count_obsolete_bytes(source));
+            pages |= &source.pages;
+        }
+    }
+    pages
 }
 
 impl Upload<'_> {
@@ -128,10 +145,8 @@ impl Upload<'_> {
     /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,
     /// and the small ones if there are too many.
     fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
-        let live_bytes: u64 = packs.iter().map(PackPages::estimate_stored_bytes).sum();
-        let max_stored_bytes = live_bytes * MAX_STORED_PERCENT / 100;
-        let mut stored_bytes: u64 = packs.iter().map(|source| source.pack.length()).sum();
-        packs.sort_by_cached_key(|it| (it.pages.len() << 32) / it.pack.layout.pages.len());
+        let mut excess_bytes = count_excess_bytes(packs, MAX_STORED_PERCENT);
+        packs.sort_by_cached_key(measure_fill);
         let is_candidate = |source: &PackPages| {
             source.writer != self.request.origin
                 && !source.is_working_set
@@ -139,10 +154,10 @@ impl Upload<'_> {
                     || is_bug_planted("r8_compaction_drops_unread_pages"))
         };
         let select_victim = |source: &mut PackPages| {
-            let is_victim = is_candidate(source)
-                && (stored_bytes > max_stored_bytes || buggify("snapshot_compact_pack"));
+            let is_victim =
+                is_candidate(source) && (excess_bytes > 0 || buggify("snapshot_compact_pack"));
             if is_victim {
-                stored_bytes -= source.pack.length() - source.estimate_stored_bytes();
+                excess_bytes = excess_bytes.saturating_sub(count_obsolete_bytes(source));
             }
             is_victim
         };
