@@ -12,7 +12,8 @@ use sandplane_client::{Client, ClientConfig, parse_base_url};
 pub(crate) use sandplane_lifecycle::parse_duration;
 use sandplane_lifecycle::{TenantName, Timeouts};
 use sandplane_local_cluster::{
-    BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, read_secret_file,
+    BUCKET, ClusterDescription, ClusterError, REGION, STORE_ACCESS_KEY_ID, get_cell_directory,
+    read_secret_file,
 };
 use sandplane_protocol::{Token, TokenSet};
 use sandplane_runtime::Runtime;
@@ -296,6 +297,9 @@ pub(crate) struct ConnectionArguments {
     /// Act as this tenant; needs an operator token or a gateway key
     #[arg(long, global = true, env = "SANDPLANE_TENANT", value_name = "NAME")]
     pub(crate) tenant: Option<TenantName>,
+    /// Address only this cell, if the cluster has a router
+    #[arg(long, global = true, env = "SANDPLANE_CELL", value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    cell: Option<u8>,
     /// Limit on each request and wait [default: 30s, or 15m while a snapshot is transferred]
     #[arg(long, global = true, env = "SANDPLANE_TIMEOUT", value_name = "DURATION", value_parser = parse_positive_duration)]
     timeout: Option<Duration>,
@@ -319,10 +323,16 @@ impl ConnectionArguments {
 
     pub(crate) fn create_client_config(&self) -> anyhow::Result<ClientConfig> {
         Ok(if self.coordinators.is_empty() {
-            self.read_description()?.create_client_config()
+            let description = self.read_description()?;
+            let mut config = description.create_client_config();
+            if let Some(router) = description.router.filter(|_| self.cell.is_none()) {
+                config.coordinator_urls = vec![router.url];
+            }
+            config
         } else {
+            let suffix = self.cell.map(|number| format!("/cells/{number}")).unwrap_or_default();
             ClientConfig::new(
-                self.coordinators.clone(),
+                self.coordinators.iter().map(|url| format!("{url}{suffix}")).collect(),
                 API_TOKEN.read_token(self.api_token_file.as_deref())?,
             )
         })
@@ -362,6 +372,11 @@ impl ConnectionArguments {
 
     pub(crate) fn read_description(&self) -> anyhow::Result<ClusterDescription> {
         let path = self.cluster.as_deref().unwrap_or(Path::new(DEFAULT_CLUSTER_DIRECTORY));
+        if let Some(number) = self.cell.filter(|&number| number > 1) {
+            let directory = path.parent().filter(|_| path.is_file()).unwrap_or(path);
+            return ClusterDescription::read(&get_cell_directory(directory, number))
+                .with_context(|| format!("cell {number} is not running"));
+        }
         match ClusterDescription::read(path) {
             Err(ClusterError::Io(error)) if error.kind() == io::ErrorKind::NotFound => Err(error)
                 .context(

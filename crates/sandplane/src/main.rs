@@ -28,8 +28,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_client::{ClientError, Outcome};
 
 use crate::commands::{
-    batch, coordinator, demo, dev, e2b, fleet, host, session, snapshot, store, template, tenant,
-    token,
+    batch, cell, coordinator, demo, dev, e2b, fleet, host, router, session, snapshot, store,
+    template, tenant, token,
 };
 #[cfg(feature = "tools")]
 use crate::commands::{bench, chaos, check, load, sim};
@@ -90,6 +90,8 @@ enum Command {
     Template(template::TemplateArguments),
     /// Manage tenants, their API keys and their quotas, and show their usage
     Tenant(tenant::TenantArguments),
+    /// Add and list the cells of a region
+    Cell(cell::CellArguments),
     /// Generate tokens, and derive a host's tokens from the node tokens
     Token(token::TokenArguments),
     /// Simulate a cluster under faults, deterministically, and check its promises
@@ -111,6 +113,8 @@ enum Command {
     Coordinator(coordinator::CoordinatorArguments),
     /// Run one host agent
     Host(host::HostArguments),
+    /// Serve the API for all cells of a region
+    Router(router::RouterArguments),
     /// Serve E2B's API for its SDKs, on top of a cluster
     E2b(e2b::E2bArguments),
     /// Run the local S3 service with throttled bandwidth
@@ -148,6 +152,8 @@ fn run_command(cli: Cli) -> anyhow::Result<ExitCode> {
             run(Box::pin(coordinator::run_coordinator(arguments)))
         }
         Command::Host(arguments) => run(Box::pin(host::run_host(arguments))),
+        Command::Cell(arguments) => run(Box::pin(cell::run_cell_command(arguments))),
+        Command::Router(arguments) => run(Box::pin(router::run_router(arguments))),
         Command::E2b(arguments) => run(Box::pin(e2b::run_adapter(arguments))),
         Command::Store(arguments) => run(Box::pin(store::run_store(arguments))),
         Command::Token(arguments) => {

@@ -132,3 +132,21 @@ pub(crate) async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, A
     check_store_with_timeout(node, engine).await.map_err(|it| to_error(&it))?;
     Ok(is_found && !is_bug_planted("r7_ignores_tombstone"))
 }
+
+/// Returns the ids that have a tombstone and for which `is_selected` holds.
+pub(crate) async fn list_tombstones(
+    node: &Node,
+    is_selected: impl Fn(&SessionId) -> bool + Sync,
+) -> Result<Vec<SessionId>, ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable
+            .with_message(format_args!("cannot list the tombstones in the object store: {cause}"))
+    };
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    let ids = engine.list_tombstones(is_selected).await.map_err(|error| to_error(&error))?;
+    if !engine.read_cluster_marker().await.map_err(|error| to_error(&error))? {
+        return Err(to_error(&"it lacks this cluster's marker"));
+    }
+    check_store_with_timeout(node, engine).await.map_err(|error| to_error(&error))?;
+    Ok(ids)
+}

@@ -210,6 +210,18 @@ impl Adapter {
         ignore_not_found(self.client.get_snapshot(&name).await)
     }
 
+    /// Returns the cell of the snapshot `name`, unless a template has that name.
+    pub(crate) async fn find_snapshot_cell(
+        &self,
+        name: &TaggedName,
+    ) -> Result<Option<sandplane_lifecycle::CellNumber>, ClientError> {
+        if self.find_build(name).await?.is_some() {
+            return Ok(None);
+        }
+        let Some(snapshot) = self.find_snapshot(name).await? else { return Ok(None) };
+        self.client.find_session_cell(&snapshot.session).await
+    }
+
     /// Returns the number of CPUs of the template or snapshot `name`, or `not_found`.
     pub(crate) async fn find_cpu_count(&self, name: &TaggedName) -> Result<u32, E2bError> {
         let platform = match self.find_build(name).await? {

@@ -45,8 +45,9 @@ pub(crate) async fn fork_sandbox(
     let mut metadata = require_complete(adapter.find_live_session(&id).await?)?.metadata;
     metadata.retain(|key, _| ![OPTIONS_HASH_KEY, STAGED_CREATE_KEY].contains(&key.as_str()));
     metadata.insert(STARTED_AT_KEY.into(), adapter.get_time().to_string());
+    let cell = adapter.client.find_session_cell(&id).await?;
     let request = ForkSession {
-        ids: (0..count).map(|_| adapter.client.generate_session_id()).collect(),
+        ids: (0..count).map(|_| adapter.client.generate_session_id_in(cell)).collect(),
         metadata: Some(metadata),
         idle_timeout_seconds: options.timeout.map(|Timeout(seconds)| seconds),
         ..ForkSession::default()

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use sandplane_client::Client;
 use sandplane_lifecycle::{ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
 use sandplane_protocol::{ErrorCode, Token};
 
@@ -14,17 +15,19 @@ use crate::credentials::Credentials;
 use crate::error::E2bError;
 use crate::lifecycle::parse_id;
 
-/// `s-` and 32 hexadecimal digits.
-const GENERATED_ID_LENGTH: usize = 34;
-
+/// Returns whether `text` is `s-` or `cellN-`, filled with hexadecimal digits.
 fn is_generated_id(text: &str) -> bool {
-    let digits = text.strip_prefix("s-").filter(|_| text.len() == GENERATED_ID_LENGTH);
-    digits.is_some_and(|digits| digits.bytes().all(|digit| digit.is_ascii_hexdigit()))
+    let (Ok(id), Some((_, digits))) = (text.parse::<SessionId>(), text.split_once('-')) else {
+        return false;
+    };
+    text.len() == Client::GENERATED_ID_LENGTH
+        && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+        && Client::format_session_id(id.get_named_cell(), digits) == id
 }
 
 /// Splits `GENERATED_ID-TENANT`, which is a DNS label.
 fn split_generated_id(text: &str) -> Option<(TenantName, SessionId)> {
-    let (id, suffix) = text.split_at_checked(GENERATED_ID_LENGTH)?;
+    let (id, suffix) = text.split_at_checked(Client::GENERATED_ID_LENGTH)?;
     let tenant: TenantName = suffix.strip_prefix('-')?.parse().ok()?;
     (is_generated_id(id) && !tenant.is_default()).then_some((tenant, id.parse().ok()?))
 }
@@ -76,7 +79,7 @@ impl Adapter {
     /// Returns the adapter for the lifecycle calls of the holder of `key`.
     pub(crate) async fn authenticate_key(&self, key: Token) -> Result<Arc<Self>, E2bError> {
         let client = self.client.with_token(key.clone(), TenantName::default());
-        self.derive_adapter(client.get_own_tenant().await?.name, key).ok_or_else(reject_tenant)
+        self.derive_adapter(client.get_cluster().await?.tenant, key).ok_or_else(reject_tenant)
     }
 
     fn derive_adapter(&self, tenant: TenantName, token: Token) -> Option<Arc<Self>> {

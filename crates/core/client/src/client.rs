@@ -49,15 +49,15 @@ impl Client {
         })
     }
 
-    /// Returns a random session id with 128 bits of entropy.
+    /// Returns a random session id with 128 bits of entropy. In a region its hash selects its cell.
     pub fn generate_session_id(&self) -> SessionId {
-        let id = format!("s-{:016x}{:016x}", self.runtime.random_u64(), self.runtime.random_u64());
-        id.parse().expect("hexadecimal digits form a valid session id")
+        self.generate_session_id_in(None)
     }
 
     /// Creates a session with a generated id and every default.
     pub async fn create_default_session(&self) -> Result<Session, ClientError> {
-        self.create_session(&CreateSession::new(self.generate_session_id())).await
+        let id = self.generate_session_id_in(self.choose_cell(None).await?);
+        self.create_session(&CreateSession::new(id)).await
     }
 
     /// Creates an active session. A later call returns its current state without resuming it.

@@ -27,6 +27,7 @@
 
 mod batch;
 mod catalog;
+mod cells;
 mod client;
 mod config;
 mod download;

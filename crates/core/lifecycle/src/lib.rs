@@ -31,6 +31,9 @@ mod vm;
 
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent, MigrationVms};
+pub use cluster::cell::command::CellCommand;
+pub use cluster::cell::owner::CellNumber;
+pub use cluster::cell::{CellMember, Region, SessionLocation};
 pub use cluster::placement::{
     AttemptOutcome, Candidate, FreeCapacity, MAX_PLACEMENT_COUNT, RestoreAttempt, VmDemand,
 };

@@ -14,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::Token;
 pub use crate::batch::*;
 pub use crate::catalog::*;
+pub use crate::cells::*;
 pub use crate::tenants::*;
 
 /// A session.
@@ -543,6 +544,16 @@ impl Template {
             is_private: !name.get_tenant().is_default(),
         })
     }
+
+    /// Returns the uploaded image, or `None` if `manifest_hash` is invalid.
+    pub fn to_snapshot(&self) -> Option<SnapshotRef> {
+        let (name, platform) = (self.name.clone(), self.platform.clone());
+        let hash = hex::FromHex::from_hex(&self.manifest_hash).ok()?;
+        Some(SnapshotRef {
+            origin: SnapshotOrigin::Template { name, upload_id: self.upload_id, platform },
+            manifest: sandplane_lifecycle::ManifestDigest::new(self.manifest_length, hash),
+        })
+    }
 }
 
 /// Response of `GET /v1/templates`.
@@ -569,4 +580,16 @@ pub struct Cluster {
     /// Names the marker object of the cluster's store, once the cluster is bound to one.
     #[schema(value_type = Option<Object>)]
     pub store_id: Option<sandplane_lifecycle::StoreId>,
+    /// The cluster's number in its region, once it creates all of its ids.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u8>)]
+    pub cell: Option<sandplane_lifecycle::CellNumber>,
+    /// The id of that region, which is that of its first cell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub region: Option<ClusterId>,
+    /// The caller's tenant.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub tenant: sandplane_lifecycle::TenantName,
 }

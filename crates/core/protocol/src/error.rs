@@ -35,6 +35,8 @@ pub enum ErrorCode {
     InvalidState,
     /// The session is dead.
     SessionDead,
+    /// The session id or the route belongs to another cell.
+    Misdirected,
     /// A queue is full.
     Overloaded,
     /// The request would take the tenant above a quota.
@@ -65,6 +67,7 @@ impl ErrorCode {
             | Self::AlreadyExists
             | Self::InvalidState => StatusCode::CONFLICT,
             Self::SessionDead => StatusCode::GONE,
+            Self::Misdirected => StatusCode::MISDIRECTED_REQUEST,
             Self::Overloaded | Self::QuotaExceeded => StatusCode::TOO_MANY_REQUESTS,
             Self::NoCapacity | Self::Unavailable | Self::NotForwarded | Self::CreateInterrupted => {
                 StatusCode::SERVICE_UNAVAILABLE

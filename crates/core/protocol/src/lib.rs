@@ -6,6 +6,7 @@ mod auth;
 mod batch;
 mod binding_token;
 mod catalog;
+mod cells;
 mod error;
 pub mod guest;
 pub mod host_stream;

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use sandplane_lifecycle::TemplateName;
+use futures::{TryStreamExt, stream};
+use sandplane_lifecycle::{SnapshotRef, TemplateName};
 
 use crate::store::requests::Operation;
-use crate::{SnapshotEngine, StallError};
+use crate::{RestoreError, SnapshotEngine, StallError};
+
+const MAX_CONCURRENT_COPIES: usize = 8;
 
 /// The keys of the packs and manifests of each upload, by its name and its `upload_id`.
 pub type TemplateUploads = BTreeMap<(TemplateName, u64), Vec<String>>;
@@ -22,6 +25,26 @@ impl SnapshotEngine {
             }
         }
         Ok(uploads)
+    }
+
+    /// Copies the upload `template` from the cluster of `source`, and verifies the copy.
+    pub async fn copy_template_upload(
+        &self,
+        source: &Self,
+        template: &SnapshotRef,
+    ) -> Result<(), RestoreError> {
+        let [source_prefix, target_prefix] =
+            [source, self].map(|engine| engine.shared.keys.format_writer_prefix(&template.origin));
+        let (reads, writes) = (Operation::new(&source.shared), Operation::new(&self.shared));
+        let copy_object = async |key: String| {
+            let read = || reads.send(source.shared.store.get(&key, None));
+            let (data, target_key) =
+                (reads.retry(&key, read).await?, key.replacen(&source_prefix, &target_prefix, 1));
+            writes.retry(&target_key, || writes.put(&target_key, data.clone())).await
+        };
+        let keys = reads.list_objects(&source_prefix).await?.into_keys().map(Ok);
+        stream::iter(keys).try_for_each_concurrent(MAX_CONCURRENT_COPIES, copy_object).await?;
+        self.verify(template).await.map(drop)
     }
 
     /// Deletes the `keys` of an upload that the archived log makes unregistrable, unless the store has the

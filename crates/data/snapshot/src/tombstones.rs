@@ -98,6 +98,21 @@ impl SnapshotEngine {
         Err(StallError { timeout: REQUEST_TIMEOUT, key, cause })
     }
 
+    /// Returns the sessions that have a tombstone and for which `is_selected` holds.
+    pub async fn list_tombstones(
+        &self,
+        is_selected: impl Fn(&SessionId) -> bool,
+    ) -> Result<Vec<SessionId>, StallError> {
+        let mut ids = Vec::new();
+        for [_, root] in self.shared.keys.format_session_roots() {
+            let keys = Operation::new(&self.shared).list_objects(&root).await?.into_keys();
+            // The name of a note is no valid id.
+            let listed_ids = keys.filter_map(|key| key.strip_prefix(&root)?.parse().ok());
+            ids.extend(listed_ids.filter(&is_selected));
+        }
+        Ok(ids)
+    }
+
     /// Returns whether `session` has a tombstone. Sends one request, without retries.
     pub async fn has_tombstone(&self, session: &SessionId) -> Result<bool, StoreError> {
         let key = self.shared.keys.format_tombstone_key(session);

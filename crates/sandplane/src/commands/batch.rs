@@ -15,6 +15,7 @@ use crate::output::{OutputFormat, format_optional, format_table};
 use crate::{OutcomeUnknown, RequestApplied};
 
 const MAX_GENERATED_ID_COUNT: u64 = 100_000;
+const IDS_PER_CELL_CHOICE: usize = 100;
 const MAX_CONCURRENT_READS: usize = 32;
 
 #[derive(Args)]
@@ -69,8 +70,11 @@ pub(crate) async fn run_batch_command(arguments: BatchArguments) -> anyhow::Resu
     let client = connection.create_client()?;
     let (ids, outputs): (_, Vec<ItemOutput>) = match command {
         BatchCommand::Create { mut ids, count, options } => {
-            ids.extend((0..count.unwrap_or(0)).map(|_| client.generate_session_id()));
             let request = options.into_request(client.generate_session_id())?;
+            for chunk in Vec::from_iter(0..count.unwrap_or(0)).chunks(IDS_PER_CELL_CHOICE) {
+                let cell = client.choose_cell(request.snapshot.as_ref()).await?;
+                ids.extend(chunk.iter().map(|_| client.generate_session_id_in(cell)));
+            }
             let create_item = |id: &SessionId| CreateSession { id: id.clone(), ..request.clone() };
             let results =
                 client.create_sessions(&Vec::from_iter(ids.iter().map(create_item))).await;

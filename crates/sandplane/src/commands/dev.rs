@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use sandplane_lifecycle::SessionId;
-use sandplane_local_cluster::{ClusterOptions, LocalCluster, has_used_external_store};
+use futures::future::try_join_all;
+use sandplane_lifecycle::{CellNumber, SessionId};
+use sandplane_local_cluster::{
+    ClusterOptions, LocalCluster, get_cell_directory, has_used_external_store,
+};
 use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine};
 use sandplane_throttle::{Latency, StoreProfile};
@@ -18,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::arguments::{
     DEFAULT_CLUSTER_DIRECTORY, S3Arguments, ThrottleArguments, TimeoutArguments, parse_duration,
 };
+use crate::commands::cell::add_local_cells;
 use crate::commands::driver::DriverArguments;
 use crate::commands::template::wait_for_cluster_marker;
 use crate::logging::LogArguments;
@@ -38,6 +42,10 @@ pub(crate) struct DevArguments {
     #[arg(long, env = "SANDPLANE_HOSTS", value_name = "N", default_value_t = 3,
         value_parser = clap::value_parser!(u16).range(1..=1000))]
     hosts: u16,
+    /// Number of cells, each with its own coordinators and hosts; more than one get a router. Existing cells always start
+    #[arg(long, env = "SANDPLANE_CELLS", value_name = "N", default_value_t = 1,
+        value_parser = clap::value_parser!(u8).range(1..=i64::from(CellNumber::MAX.0)))]
+    cells: u8,
     /// Number of zones, named zone-1 and up, which the hosts join in turn
     #[arg(long, env = "SANDPLANE_ZONES", value_name = "N", default_value_t = 0)]
     zones: u16,
@@ -116,23 +124,50 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
 
     let mut signals = StopSignals::install()?;
     let mut child_exits = signal(SignalKind::child())?;
-    let Some(cluster) = signals.run_until_signal(start_cluster(&options)).await.transpose()? else {
+    let start = start_cells(&options, arguments.cells);
+    let Some(cells) = signals.run_until_signal(start).await.transpose()? else {
         return Ok(());
     };
-    print_nodes(&cluster, &arguments.data_dir);
+    print_nodes(&cells, &arguments.data_dir);
     while signals.run_until_signal(child_exits.recv()).await.is_some() {
-        for (id, status) in cluster.reap_exited_nodes()? {
-            let command = cluster.get_node(&id)?.argv.join(" ");
-            print_diagnostic(format_args!(
-                "node {id} exited ({status}); restart it with: {command}"
-            ));
+        for (index, cluster) in cells.iter().enumerate() {
+            for (id, status) in cluster.reap_exited_nodes()? {
+                let (command, name) =
+                    (cluster.get_node(&id)?.argv.join(" "), format_node_name(index, &id));
+                print_diagnostic(format_args!(
+                    "node {name} exited ({status}); restart it with: {command}"
+                ));
+            }
         }
     }
-    let unsaved_ids = save_sessions(&cluster, &mut signals, arguments.shutdown_timeout).await;
-    let host_directories = cluster.list_host_directories()?;
+    let unsaved_ids = save_sessions(&cells, &mut signals, arguments.shutdown_timeout).await;
+    let host_directories = cells.iter().map(LocalCluster::list_host_directories);
+    let host_directories = host_directories.collect::<Result<Vec<_>, _>>()?.concat();
     // Only without nodes is it certain which VMs are left: a request can resume a session at any time.
-    drop(cluster);
+    drop(cells);
     handle_remaining_vms(&host_directories, unsaved_ids, arguments.discard_unsaved).await
+}
+
+/// Starts at least `min_count` cells, and a router unless there is only one.
+async fn start_cells(options: &ClusterOptions, min_count: u8) -> anyhow::Result<Vec<LocalCluster>> {
+    let exists = |number: &u8| get_cell_directory(&options.data_dir, *number).exists();
+    let cell_count = (2..=CellNumber::MAX.0).take_while(exists).last().unwrap_or(1).max(min_count);
+    let mut cells = vec![start_cluster(options).await?];
+    if cell_count == 1 {
+        return Ok(cells);
+    }
+    let first = cells[0].get_description();
+    let start_cell = async |number| start_cluster(&options.prepare_cell(&first, number)?).await;
+    cells.extend(try_join_all((2..=cell_count).map(start_cell)).await?);
+    let clients = Vec::from_iter(cells.iter().map(|cell| cell.client().clone()));
+    add_local_cells(&clients[0], &clients, &|| Ok(first.read_s3_config()?)).await?;
+    let urls = clients.iter().flat_map(|client| client.get_urls().to_vec()).collect();
+    cells[0].start_router(options.get_port_after_cells(cell_count)?, urls).await?;
+    Ok(cells)
+}
+
+fn format_node_name(cell_index: usize, id: &str) -> String {
+    if cell_index == 0 { id.to_owned() } else { format!("cell-{}/{id}", cell_index + 1) }
 }
 
 /// Starts the nodes, and fails if their store is not the one that holds the cluster's objects.
@@ -154,11 +189,13 @@ async fn start_cluster(options: &ClusterOptions) -> anyhow::Result<LocalCluster>
     Ok(cluster)
 }
 
-fn print_nodes(cluster: &LocalCluster, data_dir: &Path) {
-    let description = cluster.get_description();
-    let rows = description.list_nodes().map(|node| {
+fn print_nodes(cells: &[LocalCluster], data_dir: &Path) {
+    let descriptions = Vec::from_iter(cells.iter().map(LocalCluster::get_description));
+    let nodes = (descriptions.iter().enumerate())
+        .flat_map(|(index, description)| description.list_nodes().map(move |node| (index, node)));
+    let rows = nodes.map(|(index, node)| {
         [
-            node.id.clone(),
+            format_node_name(index, &node.id),
             node.url.clone(),
             node.pid.to_string(),
             node.log_file.display().to_string(),
@@ -181,23 +218,24 @@ async fn remove_throttle(cluster: &LocalCluster) {
 
 /// Returns the sessions that were unsaved in the last listing, if there was one.
 async fn save_sessions(
-    cluster: &LocalCluster,
+    cells: &[LocalCluster],
     signals: &mut StopSignals,
     timeout: Duration,
 ) -> Option<BTreeSet<SessionId>> {
-    let mut unsaved_ids = None;
+    let mut unsaved_ids = vec![None; cells.len()];
     print_diagnostic("Saving the running sessions; a second signal skips this.");
     let saving = async {
+        let saves = cells.iter().zip(&mut unsaved_ids).map(|(cell, ids)| cell.save_sessions(ids));
         tokio::select! {
-            result = cluster.save_sessions(&mut unsaved_ids) => result,
-            never = async { remove_throttle(cluster).await; std::future::pending().await } => never,
+            results = futures::future::join_all(saves) => results.into_iter().collect::<Result<(), _>>(),
+            never = async { remove_throttle(&cells[0]).await; std::future::pending().await } => never,
         }
     };
     let saving = tokio::time::timeout(timeout, saving);
     if let Some(Ok(Err(error))) = signals.run_until_signal(saving).await {
         print_diagnostic(format_args!("warning: cannot list the sessions: {error}"));
     }
-    unsaved_ids
+    Some(unsaved_ids.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 fn join_ids<'a>(ids: impl IntoIterator<Item = &'a SessionId>) -> String {

@@ -43,7 +43,8 @@ pub(super) async fn fork_session(
 ) -> anyhow::Result<()> {
     let ForkArguments { id, mut ids, count, idle, priority, metadata, epoch } = arguments;
     if ids.is_empty() {
-        ids.extend((0..count).map(|_| client.generate_session_id()));
+        let cell = client.find_session_cell(&id).await?;
+        ids.extend((0..count).map(|_| client.generate_session_id_in(cell)));
     }
     let metadata = (!metadata.is_empty()).then(|| metadata.into_iter().collect());
     let result = client

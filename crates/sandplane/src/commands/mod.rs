@@ -4,6 +4,7 @@ pub(crate) mod batch;
 #[cfg(feature = "tools")]
 pub(crate) mod bench;
 mod capacity;
+pub(crate) mod cell;
 #[cfg(feature = "tools")]
 pub(crate) mod chaos;
 #[cfg(feature = "tools")]
@@ -24,6 +25,7 @@ mod history;
 pub(crate) mod host;
 #[cfg(feature = "tools")]
 pub(crate) mod load;
+pub(crate) mod router;
 pub(crate) mod session;
 #[cfg(feature = "tools")]
 pub(crate) mod sim;

@@ -290,8 +290,12 @@ pub(crate) async fn run_session_command(arguments: SessionArguments) -> anyhow::
     let is_read_only = matches!(command, SessionCommand::Get { .. });
     let session = match command {
         SessionCommand::Create { id, options } => {
-            let request =
-                options.into_request(id.unwrap_or_else(|| client.generate_session_id()))?;
+            let mut request = options.into_request(client.generate_session_id())?;
+            request.id = match id {
+                Some(id) => id,
+                None => client
+                    .generate_session_id_in(client.choose_cell(request.snapshot.as_ref()).await?),
+            };
             let result = client.create_session(&request).await;
             result.with_context(|| format!("cannot create session {}", request.id))?
         }

@@ -142,12 +142,14 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
     let size = VmSize { memory_bytes: build.memory, disk_bytes: build.disk };
     let geometry = Geometry { size, page_bytes: PAGE_BYTES };
     let s3_config = connection.read_s3_config(&build.s3)?;
+    // A region's builds are uploaded to its first cell, and copied from there.
+    let first_cell = client.get_cell().await?.region.members.into_iter().next();
+    let client = first_cell.map_or(Ok(client.clone()), |first| client.with_urls(first.urls))?;
     let template = match (build.rootfs.or(build.image.clone()), build.kernel, build.guest_programs)
     {
         (Some(source), Some(kernel), Some(guest_programs)) => {
-            // These fail before the long build.
+            // This fails before the long build.
             check_listable_name(build.name.name.as_str())?;
-            client.get_cluster().await?;
             let image = build.image.map(|path| ContainerImage::import(&path)).transpose()?;
             let image_variables = image.iter().flat_map(|image| image.environment.clone());
             let start_command =
@@ -180,6 +182,10 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
             upload_template(&client, s3_config, build.name, None, capture, working_set).await?
         }
     };
+    let operator = connection.connect(connection.create_client_config()?)?;
+    (super::cell::synchronize(&operator, &|| connection.read_s3_config(&build.s3)).await)
+        .context("the build has not reached all cells; run `sandplane cell sync`")
+        .context(crate::RequestApplied)?;
     format
         .print_result(&template, format_templates(std::slice::from_ref(&template)))
         .context(crate::RequestApplied)

@@ -12,6 +12,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod cache;
+mod cells;
 mod chaos;
 mod checkpoints;
 mod commands;

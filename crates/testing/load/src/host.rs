@@ -67,6 +67,8 @@ pub(crate) async fn run_host(runtime: Runtime, config: Arc<FleetConfig>, id: Hos
         progress: Mutex::default(),
         idle_timers: Mutex::default(),
     });
+    // A recovered cluster places no VM on a host without an inventory.
+    host.link.set_inventory(0, None, true, LogIndex::default());
     host.clone().apply_assignments(registration.update);
     LoadError::Fenced(id, host.link.clone().run().await)
 }

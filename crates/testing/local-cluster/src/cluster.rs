@@ -24,6 +24,7 @@ use crate::layout::{
 use crate::node::{send_signal, spawn_node};
 use crate::processes::find_pids;
 use crate::readiness::check_external_store;
+use crate::region::write_router_configuration;
 use crate::{ClusterDescription, ClusterError, ClusterOptions, NodeDescription};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -42,7 +43,7 @@ pub struct LocalCluster {
     description: Mutex<ClusterDescription>,
     /// The processes that have not been reaped, by node id. Their pids cannot have been reused.
     children: Mutex<BTreeMap<String, Child>>,
-    _ports: Vec<PortReservation>,
+    ports: Vec<PortReservation>,
     _lock: DirectoryLock,
 }
 
@@ -66,7 +67,7 @@ impl LocalCluster {
             keeps_vms: options.keeps_vms,
             description: Mutex::new(description.clone()),
             children: Mutex::default(),
-            _ports: ports,
+            ports,
             _lock: lock,
         };
         if options.external_store.is_some() {
@@ -89,6 +90,17 @@ impl LocalCluster {
         cluster.wait_for_nodes(&hosts).await?;
         cluster.description.lock().write(&cluster.data_dir)?;
         Ok(cluster)
+    }
+
+    /// Starts a router on `port`, or on any if that is 0, that begins with the coordinators `urls`.
+    pub async fn start_router(&mut self, port: u16, urls: Vec<String>) -> Result<(), ClusterError> {
+        let (port, program) = (PortReservation::new(port)?, self.get_node("1")?.argv.remove(0));
+        let router = write_router_configuration(&program, &self.data_dir, &port, urls)?;
+        self.ports.push(port);
+        self.description.lock().router = Some(router.clone());
+        self.spawn_child(&router)?;
+        self.wait_for_nodes(&[&router]).await?;
+        self.description.lock().write(&self.data_dir)
     }
 
     /// Continues in the configured store, if it has another port than before or has lost its contents.

@@ -33,6 +33,9 @@ pub struct ClusterDescription {
     pub store: Option<NodeDescription>,
     /// How to reach the object store.
     pub store_access: StoreAccess,
+    /// The router, with id `router`, if the cluster is the first cell of a region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub router: Option<NodeDescription>,
 }
 
 /// One node.
@@ -92,13 +95,17 @@ impl ClusterDescription {
         replace_file(&data_dir.join(FILE_NAME), &(json + "\n"))
     }
 
-    /// Returns the store, the coordinators and the hosts, in this order.
+    /// Returns the store, the coordinators, the hosts and the router, in this order.
     pub fn list_nodes(&self) -> impl Iterator<Item = &NodeDescription> {
-        self.store.iter().chain(&self.coordinators).chain(&self.hosts)
+        self.store.iter().chain(&self.coordinators).chain(&self.hosts).chain(&self.router)
     }
 
     pub(crate) fn list_nodes_mut(&mut self) -> impl Iterator<Item = &mut NodeDescription> {
-        self.store.iter_mut().chain(&mut self.coordinators).chain(&mut self.hosts)
+        self.store
+            .iter_mut()
+            .chain(&mut self.coordinators)
+            .chain(&mut self.hosts)
+            .chain(&mut self.router)
     }
 
     /// Returns the node `id`.

@@ -209,6 +209,7 @@ pub(crate) fn write_configuration(
         hosts: hosts.collect::<Result<_, _>>()?,
         store,
         store_access,
+        router: None,
     })
 }
 
@@ -264,7 +265,7 @@ fn write_store_secrets(
 }
 
 /// Converts `path` to text, which TOML and JSON require.
-fn convert_path(path: &Path) -> Result<String, ClusterError> {
+pub(crate) fn convert_path(path: &Path) -> Result<String, ClusterError> {
     let text = path.to_str().map(str::to_owned);
     text.ok_or_else(|| ClusterError::Invalid(format!("the path {path:?} is not valid UTF-8")))
 }

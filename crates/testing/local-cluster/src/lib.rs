@@ -13,6 +13,7 @@ mod node;
 mod options;
 mod processes;
 mod readiness;
+mod region;
 mod saving;
 
 pub use cluster::LocalCluster;
@@ -23,3 +24,4 @@ pub use host_links::HostLinks;
 pub use layout::{PortReservation, has_used_external_store};
 pub use options::{BUCKET, ClusterOptions, ProxyFactory, REGION, STORE_ACCESS_KEY_ID, STORE_ID};
 pub use processes::find_vm_pids;
+pub use region::{ROUTER_ID, get_cell_directory};

@@ -10,7 +10,7 @@ use sandplane_runtime::{Body, ObjectStore, TransportError};
 use sandplane_runtime_tokio::{S3Config, S3Store};
 
 use crate::node::create_exit_error;
-use crate::{ClusterError, LocalCluster, NodeDescription, STORE_ID};
+use crate::{ClusterError, LocalCluster, NodeDescription, ROUTER_ID, STORE_ID};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,6 +71,9 @@ impl LocalCluster {
         }
         if self.probe_node(node, "/readyz").await != Ok(StatusCode::OK) {
             return false;
+        }
+        if node.id == ROUTER_ID {
+            return true;
         }
         if description.hosts.iter().any(|host| host.id == node.id) {
             // A drain outlasts a restart.

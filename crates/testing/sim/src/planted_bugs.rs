@@ -33,6 +33,7 @@ pub enum Detection {
 pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &[] };
 
 const ADOPTION_TEST: &str = "core/lifecycle/tests/machines/recovery/adoption.rs";
+const CELLS_TEST: &str = "control/router/tests/region/uniqueness.rs";
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const MIGRATION_TEST: &str = "testing/sim/tests/orderings/migrations.rs";
@@ -219,6 +220,8 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r35_import_forgets_lenders", "testing/sim/tests/recovery/forks.rs"),
     expect_swarm("r35_snapshot_loses_template", P1, "template_object_deleted", 400),
     expect_swarm("r36_entry_takes_earlier_snapshot", P5, "fork_lacks_write", 100),
+    expect_test("r40_former_owner_creates", CELLS_TEST),
+    expect_test("r40_handover_omits_ids", CELLS_TEST),
     expect_swarm("r41_qualified_path_is_trusted", Isolation, "foreign_name_resolved", 100),
     expect_swarm("r41_resume_ignores_quota", Isolation, "quota_exceeded", 200),
     expect_swarm("r41_stale_replica_accepts_key", Isolation, "revoked_key_accepted", 400),

@@ -5,11 +5,9 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use hex::FromHex;
 use http::StatusCode;
 use sandplane_lifecycle::{
-    CatalogCommand, ClusterState, ManifestDigest, ScopedName, SnapshotOrigin, SnapshotRef,
-    Template, TemplateName, VmSize,
+    CatalogCommand, ClusterState, ScopedName, Template, TemplateName, VmSize,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::server::encode_metrics;
@@ -97,21 +95,15 @@ pub(super) async fn add_template(
     State(node): State<Arc<Node>>,
     JsonBody(request): JsonBody<api::Template>,
 ) -> Result<(StatusCode, Json<api::Template>), ApiError> {
-    let hash = FromHex::from_hex(&request.manifest_hash).map_err(|error| {
-        ErrorCode::InvalidRequest.with_message(format_args!("invalid manifest_hash: {error}"))
-    })?;
     let name = qualify_name(&request.name)?;
+    let snapshot = api::Template { name: name.clone(), ..request.clone() }.to_snapshot();
     let template = Template {
-        name: name.clone(),
+        name,
         size: VmSize { memory_bytes: request.memory_bytes, disk_bytes: request.disk_bytes },
-        snapshot: SnapshotRef {
-            origin: SnapshotOrigin::Template {
-                name,
-                upload_id: request.upload_id,
-                platform: request.platform.clone(),
-            },
-            manifest: ManifestDigest::new(request.manifest_length, hash),
-        },
+        snapshot: snapshot.ok_or_else(|| {
+            ErrorCode::InvalidRequest
+                .with_message("invalid manifest_hash: expected 64 hexadecimal digits")
+        })?,
     };
     check_upload_is_stored(&node, &template).await?;
     let accepted = node
@@ -162,7 +154,15 @@ pub(super) async fn get_cluster(
 ) -> Result<Json<api::Cluster>, ApiError> {
     let id = node.read(|state| get_cluster_id(state).cloned())?;
     let (replica, leader) = (node.config.replica.id, node.replica.leader());
-    Ok(Json(api::Cluster { id, replica, leader, store_id: node.read(|state| state.store_id()) }))
+    Ok(Json(node.read(|state| api::Cluster {
+        id,
+        replica,
+        leader,
+        store_id: state.store_id(),
+        cell: state.get_cell_number().filter(|_| state.is_open_cell()),
+        region: state.get_region_id().cloned(),
+        tenant: get_tenant().unwrap_or_default(),
+    })))
 }
 
 pub(super) async fn get_metrics(State(node): State<Arc<Node>>) -> Result<Response, ApiError> {

@@ -35,6 +35,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::InvalidState(_)
         | Refusal::NotMigratable(_)
         | Refusal::TenantInUse(_)
+        | Refusal::CellConflict(_)
         | Refusal::EpochAlarm
         | Refusal::LogLost
         | Refusal::UploadAbandoned(_)
@@ -43,11 +44,13 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::HostNotLost(_)
         | Refusal::HostAlive(_) => ErrorCode::InvalidState,
         Refusal::QuotaExceeded(_) => ErrorCode::QuotaExceeded,
+        Refusal::Misdirected(..) => ErrorCode::Misdirected,
         Refusal::Dead(_) => ErrorCode::SessionDead,
         Refusal::NoCapacity | Refusal::NoCompatibleHost(_) => ErrorCode::NoCapacity,
         Refusal::AwaitingDrain
         | Refusal::AwaitingVm(_)
         | Refusal::AwaitingFormerLeases
+        | Refusal::AwaitingRegion
         | Refusal::AwaitingVerification
         | Refusal::Recovering => ErrorCode::Unavailable,
     };

@@ -6,6 +6,7 @@ pub(crate) mod admission;
 mod batch;
 mod binding_probe;
 mod capacity;
+mod cells;
 mod checkpoint;
 mod cluster;
 pub(crate) mod conversions;
@@ -68,6 +69,7 @@ use crate::node::Node;
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
         tenants::get_own_tenant, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
         tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
+        cells::get_cell, cells::apply_step, cells::export_ids, cells::locate_session,
     )
 )]
 struct ApiDocument;
@@ -92,6 +94,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
+        .route("/v1/cell/sessions/{id}", get(cells::locate_session))
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))
@@ -117,6 +120,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             post(cluster::update_tags)
                 .route_layer(admit(Role::TemplateOwner, &admission.session_requests)),
         )
+        // Routers probe it, also during an overload.
+        .route("/v1/cell", get(cells::get_cell).route_layer(require(Role::Client)))
         .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
     let operator_routes = Router::new()
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
@@ -137,6 +142,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/zones/{zone}/confirm-lost", post(rollbacks::confirm_zone_lost))
         .route("/v1/hosts/{id}/vms", get(fleet::compare_vms))
         .route("/v1/templates", post(cluster::add_template))
+        .route("/v1/cell", post(cells::apply_step))
+        .route("/v1/cell/exports/{number}", get(cells::export_ids))
         .route("/v1/tenants", get(tenants::list_tenants))
         .route(
             "/v1/tenants/{name}",

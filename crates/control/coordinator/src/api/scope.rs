@@ -43,6 +43,7 @@ pub(crate) fn add_authentication(node: Arc<Node>, router: Router) -> Router {
 }
 
 async fn authenticate_request(node: &Node, request: &mut Request) -> Result<Principal, ApiError> {
+    super::cells::check_cluster_header(node, request.headers())?;
     let presented = get_bearer_token(request.headers())?;
     let principal = Principal::authenticate(node, presented).await?;
     if let Some(tenant) = &principal.tenant {

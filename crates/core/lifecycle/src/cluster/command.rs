@@ -4,10 +4,10 @@ use sandplane_encoding::{DecodeError, Numbered};
 
 use super::transaction::Transaction;
 use crate::{
-    ArchiveCommand, CatalogCommand, ClusterId, ClusterState, Effect, EventCause, HostCommand,
-    IntegrityCommand, LegacyCommand, LogIndex, Outcome, PlacementCommand, RecoveryCommand,
-    RecoveryPhase, Refusal, ResumeStage, RulesVersion, SessionCommand, SessionId, StoreCommand,
-    TenantCommand, Term, legacy,
+    ArchiveCommand, CatalogCommand, CellCommand, ClusterId, ClusterState, Effect, EventCause,
+    HostCommand, IntegrityCommand, LegacyCommand, LogIndex, Outcome, PlacementCommand,
+    RecoveryCommand, RecoveryPhase, Refusal, ResumeStage, RulesVersion, SessionCommand, SessionId,
+    StoreCommand, TenantCommand, Term, legacy,
 };
 
 /// A request to change the cluster's state. Each names the version that it expects and is checked
@@ -52,6 +52,9 @@ pub enum Command {
     /// See [`TenantCommand`].
     #[tag(80)]
     Tenant(TenantCommand),
+    /// See [`CellCommand`].
+    #[tag(90)]
+    Cell(CellCommand),
 }
 
 /// What [`ClusterState::apply`] must know about a subject's command before it applies it.
@@ -102,6 +105,7 @@ define_subjects! {
     Legacy(LegacyCommand),
     Archive(ArchiveCommand),
     Tenant(TenantCommand),
+    Cell(CellCommand),
 }
 
 impl Command {
@@ -143,6 +147,7 @@ impl Command {
             Self::Store(command) => command.apply(transaction),
             Self::Archive(command) => command.apply(transaction),
             Self::Tenant(command) => command.apply(transaction),
+            Self::Cell(command) => command.apply(transaction),
             Self::Legacy(command) => command.apply(transaction),
         }
     }

@@ -18,7 +18,7 @@ use super::session::records::StoredRecord;
 use super::session::tombstones::Removals;
 use super::{
     ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, archive,
-    catalog, recovery, store, tenant,
+    catalog, cell, recovery, store, tenant,
 };
 use crate::legacy::placement::RebalancingBudget;
 use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, Usage, legacy};
@@ -67,6 +67,8 @@ pub(crate) struct Header {
     pub(crate) archive: archive::ClusterFields,
     #[tag(40)]
     pub(crate) tenant: tenant::ClusterFields,
+    #[tag(50)]
+    pub(crate) cell: cell::CellFields,
 }
 
 impl ClusterState {
@@ -107,6 +109,7 @@ impl ClusterState {
             store,
             archive,
             tenant,
+            cell,
             usage: _,
             host_ring: _,
             template_hosts: _,
@@ -140,6 +143,7 @@ impl ClusterState {
             store,
             archive,
             tenant,
+            cell,
         }
     }
 
@@ -163,6 +167,7 @@ impl ClusterState {
             store: header.store,
             archive: header.archive,
             tenant: header.tenant,
+            cell: header.cell,
             ..Self::default()
         }
     }

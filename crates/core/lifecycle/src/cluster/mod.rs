@@ -6,6 +6,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod catalog;
+pub(crate) mod cell;
 pub(crate) mod command;
 pub(crate) mod encoding;
 pub(crate) mod host;
@@ -109,6 +110,7 @@ pub struct ClusterState {
     store: store::ClusterFields,
     archive: archive::ClusterFields,
     tenant: tenant::ClusterFields,
+    cell: cell::CellFields,
     usage: tenant::usage::UsageIndex,
 }
 

@@ -3,9 +3,9 @@
 use sandplane_encoding::Numbered;
 
 use crate::{
-    Attempt, DeadReason, Epoch, Generation, HostId, Incarnation, KeyHash, LogIndex, ResumeStage,
-    SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, TemplateTag, TenantName,
-    VmId, VmPlatform,
+    Attempt, CellNumber, DeadReason, Epoch, Generation, HostId, Incarnation, KeyHash, LogIndex,
+    ResumeStage, SessionEvent, SessionId, SessionState, SnapshotName, TemplateName, TemplateTag,
+    TenantName, VmId, VmPlatform,
 };
 
 /// The result of a command.
@@ -29,7 +29,7 @@ pub struct Accepted {
 /// A command changed nothing.
 ///
 /// Each subject has a range of tags: sessions from 1, hosts from 101, the catalog from 201, placement
-/// from 301, integrity from 401, recovery from 501, the store from 601 and tenants from 701.
+/// from 301, integrity from 401, recovery from 501, the store from 601, tenants from 701 and cells from 801.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered, thiserror::Error)]
 pub enum Refusal {
     /// No such session.
@@ -230,6 +230,24 @@ pub enum Refusal {
     #[error("{0}")]
     #[tag(706)]
     QuotaExceeded(String),
+    /// The id belongs to the first cell, and the command was sent to the second.
+    #[error(
+        "session id {0} belongs to cell {1}, but this is cell {2}; send a create through the router, \
+         and begin the id of a fork with {prefix}", prefix = .2.format_id_prefix()
+    )]
+    #[tag(801)]
+    Misdirected(SessionId, CellNumber, CellNumber),
+    /// The command contradicts the cluster's part in its region.
+    #[error("{0}")]
+    #[tag(802)]
+    CellConflict(String),
+    /// The cluster is reserved for a region and has no number yet, or was imported from a backup.
+    #[error(
+        "the cluster does not know its region's cells yet; finish `sandplane cell add`, or after an \
+         import run `sandplane cell sync`"
+    )]
+    #[tag(803)]
+    AwaitingRegion,
 }
 
 /// What a command changed, for the replica that applied it.

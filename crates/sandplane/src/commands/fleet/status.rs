@@ -7,6 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use sandplane_client::Client;
 use sandplane_lifecycle::{HostState, SessionState};
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::activity::{Activity, ActivityCounts, SourceCounts};
 use sandplane_protocol::inspection::{Overview, Replica, Severity};
 use tokio::time::timeout;
@@ -17,7 +18,12 @@ use crate::output::{OutputFormat, format_optional, format_table, print_diagnosti
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
-    let overview = client.get_overview().await?;
+    let overview = match client.get_overview().await {
+        Err(error) if error.code() == Some(ErrorCode::Misdirected) => {
+            return show_region_status(client, format).await;
+        }
+        result => result?,
+    };
     let activity = match format.is_json() || overview.is_stale {
         true => None,
         false => timeout(ACTIVITY_TIMEOUT, client.get_activity()).await.ok().and_then(Result::ok),
@@ -37,6 +43,37 @@ pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow
         print_diagnostic(format_args!("warning: {message}"));
     }
     let errors = list_messages(Severity::Error);
+    ensure!(errors.is_empty(), errors.join("\nerror: "));
+    printed
+}
+
+/// Shows the overview of each cell behind `router`.
+async fn show_region_status(router: &Client, format: OutputFormat) -> anyhow::Result<()> {
+    let region = router.get_cell().await?.region;
+    let read_overview = async |number| {
+        let urls = router.get_urls().iter().map(|url| format!("{url}/cells/{number}"));
+        anyhow::Ok(router.with_urls(urls.collect())?.get_overview().await?)
+    };
+    let reads = region.list_cells().map(async |(number, _)| (number, read_overview(number).await));
+    let (mut cells, mut sections, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+    for (number, result) in futures::future::join_all(reads).await {
+        let error = result.as_ref().err().map(ToString::to_string);
+        errors.extend(error.iter().map(|error| format!("cell {number}: {error}")));
+        if let Ok(overview) = &result {
+            sections.push(format!("Cell {number}\n{}", format_overview(overview, None)));
+            for problem in &overview.problems {
+                let message = format!("cell {number}: {}", problem.message);
+                match problem.severity {
+                    Severity::Error => errors.push(message),
+                    Severity::Warning => print_diagnostic(format_args!("warning: {message}")),
+                }
+            }
+        }
+        cells
+            .push(serde_json::json!({ "number": number, "overview": result.ok(), "error": error }));
+    }
+    let printed =
+        format.print_result(&serde_json::json!({ "cells": cells }), sections.join("\n\n"));
     ensure!(errors.is_empty(), errors.join("\nerror: "));
     printed
 }

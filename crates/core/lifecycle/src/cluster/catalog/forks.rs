@@ -65,6 +65,9 @@ impl ClusterState {
                 ForkRequest::MAX_CHILD_COUNT
             )));
         }
+        if self.get_session(parent).is_some() {
+            ids.iter().try_for_each(|id| self.check_ownership(id))?;
+        }
         let mut sessions: Vec<_> = ids.iter().filter_map(|id| self.get_session(id)).collect();
         let existing_count = sessions.len();
         sessions.retain(|session| session.deleted_at_epoch.is_none());

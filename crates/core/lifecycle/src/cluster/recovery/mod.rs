@@ -305,6 +305,7 @@ impl Transaction<'_> {
         if is_version4 {
             self.require_lookups();
         }
+        self.require_region_confirmation();
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             session.forget_migration();
             (session.starting, session.activated, session.retired) = (None, None, Vec::new());

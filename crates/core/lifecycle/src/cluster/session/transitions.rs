@@ -20,6 +20,7 @@ impl Transaction<'_> {
         lookup_index: Option<LogIndex>,
     ) -> Result<(), Refusal> {
         let id = request.id.clone();
+        self.state.check_ownership(&id)?;
         self.state.check_lookup(&id, lookup_index)?;
         let record = self.state.copy_record(&id);
         if let Some(deleted) = record.as_ref().filter(|session| session.deleted_at_epoch.is_some())

@@ -1,0 +1,57 @@
+//! Merging the pages of all cells. A list fails unless every cell has answered.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{RawQuery, State};
+use sandplane_protocol::ApiError;
+use serde_json::{Value, json};
+
+use crate::message::BufferedRequest;
+use crate::region::Region;
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+
+/// Returns the first items of `pages`, each of which has one cell's first items after the same cursor. Items
+/// stay JSON, so that they keep the fields of a later release.
+fn merge_pages(
+    pages: Vec<Value>,
+    query: Option<String>,
+    list_field: &str,
+    key_field: &str,
+) -> Json<Value> {
+    // The cells have validated the query.
+    let pairs: Vec<(String, String)> =
+        serde_urlencoded::from_str(&query.unwrap_or_default()).unwrap_or_default();
+    let limit =
+        pairs.iter().filter(|(name, _)| name == "limit").find_map(|(_, value)| value.parse().ok());
+    let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    let (mut items, mut has_more) = (Vec::new(), false);
+    for mut page in pages {
+        has_more |= !page["next_cursor"].is_null();
+        if let Some(Value::Array(page_items)) = page.get_mut(list_field) {
+            items.append(page_items);
+        }
+    }
+    items.sort_by(|left, right| left[key_field].as_str().cmp(&right[key_field].as_str()));
+    has_more |= items.len() > limit;
+    items.truncate(limit);
+    let next_cursor = items.last().filter(|_| has_more).map(|last| last[key_field].clone());
+    Json(json!({ list_field: items, "next_cursor": next_cursor }))
+}
+
+pub(crate) async fn list_sessions(
+    State(region): State<Arc<Region>>,
+    RawQuery(query): RawQuery,
+    request: BufferedRequest,
+) -> Result<Json<Value>, ApiError> {
+    Ok(merge_pages(region.read_all_cells(&request).await?, query, "sessions", "id"))
+}
+
+pub(crate) async fn list_snapshots(
+    State(region): State<Arc<Region>>,
+    RawQuery(query): RawQuery,
+    request: BufferedRequest,
+) -> Result<Json<Value>, ApiError> {
+    Ok(merge_pages(region.read_all_cells(&request).await?, query, "snapshots", "name"))
+}

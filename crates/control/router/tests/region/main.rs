@@ -1,0 +1,7 @@
+//! Routers, coordinators and synthetic hosts of several small cells, on the simulated runtime.
+
+#![allow(clippy::unwrap_used, reason = "a failure of the fixture fails the test")]
+
+mod fixture;
+mod routing;
+mod uniqueness;

@@ -1,0 +1,207 @@
+//! The router's answers while a cell hangs, is replaced by an empty cluster, or is imported from a backup.
+
+use futures::future::{join, join_all};
+use sandplane_client::Client;
+use sandplane_lifecycle::{CellNumber, Refusal, SessionId};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::{KeySettings, Quotas, SetTenant, hash_api_key};
+use sandplane_runtime_sim::Simulation;
+use serde_json::json;
+
+use crate::fixture::{Fixture, MAX_CELL_REQUESTS, SECOND, create_request};
+
+/// Returns ids that the last of `cell_count` cells takes from cell 1.
+fn list_moving_ids(cell_count: u8) -> impl Iterator<Item = SessionId> {
+    let last_cell = CellNumber(cell_count);
+    (0..).map(|number| format!("s{number}").parse::<SessionId>().unwrap()).filter(move |id| {
+        id.compute_owner(last_cell) == last_cell
+            && id.compute_former_owner(last_cell) == Some(CellNumber::FIRST)
+    })
+}
+
+fn run_test(cluster_count: usize, test: impl AsyncFnOnce(&Fixture)) {
+    let simulation = Simulation::new(0);
+    simulation
+        .block_on(async { test(&Fixture::start(simulation.world(), cluster_count).await).await });
+}
+
+async fn try_create(client: &Client, id: &SessionId) -> Option<ErrorCode> {
+    client.create_session(&create_request(id)).await.err().map(|error| error.code().unwrap())
+}
+
+#[test]
+fn ids_are_spread_evenly_and_move_only_to_the_added_cell() {
+    let ids = Vec::from_iter(
+        (0..50_000).map(|number| format!("s{number}").parse::<SessionId>().unwrap()),
+    );
+    let mut counts = [0; 10];
+    for id in &ids {
+        counts[usize::from(id.compute_owner(CellNumber(10)).0) - 1] += 1;
+        let owner = id.compute_owner(CellNumber(11));
+        assert!(owner == CellNumber(11) || owner == id.compute_owner(CellNumber(10)));
+    }
+    // The function is part of the stored format.
+    assert_eq!(counts, [4860, 4925, 4984, 5066, 4976, 5112, 5058, 5157, 4955, 4907]);
+    for (id, expected) in
+        [("cell7-a", Some(7)), ("north~cell7-a", Some(7)), ("cell07-a", None), ("cell7", None)]
+    {
+        assert_eq!(id.parse::<SessionId>().unwrap().get_named_cell(), expected.map(CellNumber));
+    }
+}
+
+#[test]
+fn hung_cell_delays_no_other_and_takes_a_bounded_number_of_requests() {
+    run_test(2, async |fixture| {
+        let old_id = list_moving_ids(2).next().unwrap();
+        assert_eq!(try_create(&fixture.clusters[0].client, &old_id).await, None);
+        fixture.add_cell(1).await.unwrap();
+        let (_, client) = fixture.start_router("router", 1);
+        fixture.world.sleep(SECOND).await;
+        fixture.world.network().configure(|network| network.connect_timeout = None);
+        fixture.clusters[1].set_isolated(true);
+
+        let read_hung_cell = async |_| {
+            fixture.send_request("GET http://router/v1/sessions/cell2-a", json!({})).await.0
+        };
+        let use_other_cell = async {
+            let start_time = fixture.world.now();
+            assert_eq!(try_create(&client, &"cell1-a".parse().unwrap()).await, None);
+            // The hung cell owns this id, and the router has never seen it.
+            client.get_session(&old_id).await.unwrap();
+            assert!(fixture.world.now() - start_time < SECOND / 2);
+        };
+        let (statuses, ()) = join(join_all((0..100).map(read_hung_cell)), use_other_cell).await;
+        let count_statuses =
+            |expected| statuses.iter().filter(|&&status| status == expected).count();
+        assert!(count_statuses(503) <= MAX_CELL_REQUESTS, "{statuses:?}");
+        assert_eq!(count_statuses(503) + count_statuses(429), 100);
+
+        fixture.world.sleep(2 * SECOND).await;
+        let start_time = fixture.world.now();
+        for path in ["sessions/cell2-a", "sessions", "snapshots", "tenants", "tenant"] {
+            assert_eq!(
+                fixture.send_request(&format!("GET http://router/v1/{path}"), json!({})).await.0,
+                503
+            );
+        }
+        for _ in 0..10 {
+            assert_eq!(client.choose_cell(None).await.unwrap(), Some(CellNumber::FIRST));
+        }
+        assert!(fixture.world.now() - start_time < SECOND / 2);
+        fixture.clusters[1].set_isolated(false);
+        assert_eq!(try_create(&client, &"cell2-a".parse().unwrap()).await, None);
+    });
+}
+
+#[test]
+fn empty_cluster_at_the_urls_of_a_cell_gets_no_request() {
+    run_test(2, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let ((_, client), id) = (fixture.start_router("router", 0), "cell2-a".parse().unwrap());
+        assert_eq!(try_create(&client, &id).await, None);
+        let cluster = &fixture.clusters[1];
+        cluster.erase();
+        cluster.start_replicas().await;
+        cluster.start_host().await;
+        assert_eq!(try_create(&client, &id).await, Some(ErrorCode::Unavailable));
+    });
+}
+
+#[test]
+fn cell_that_is_imported_from_a_backup_creates_nothing_until_it_has_the_current_members() {
+    run_test(3, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let first = &fixture.clusters[0];
+        let backup = first.client.export_backup().await.unwrap();
+        fixture.add_cell(2).await.unwrap();
+        let id = list_moving_ids(3).next().unwrap();
+        assert_eq!(try_create(&fixture.clusters[2].client, &id).await, None);
+        first.recover(Some(backup)).await;
+        let check_ownership = |id: &SessionId| first.read_state(|state| state.check_ownership(id));
+        assert_eq!(check_ownership(&id), Err(Refusal::AwaitingRegion));
+        fixture.synchronize().await.unwrap();
+        assert_eq!(
+            check_ownership(&id),
+            Err(Refusal::Misdirected(id.clone(), CellNumber(3), CellNumber::FIRST))
+        );
+        assert_eq!(check_ownership(&"cell1-a".parse().unwrap()), Ok(()));
+    });
+}
+
+#[test]
+fn cluster_that_has_had_a_session_is_refused_as_a_later_cell() {
+    run_test(2, async |fixture| {
+        let id = list_moving_ids(2).next().unwrap();
+        assert_eq!(try_create(&fixture.clusters[1].client, &id).await, None);
+        let error = fixture.add_cell(1).await.unwrap_err();
+        assert!(format!("{error:?}").contains("has had sessions"), "{error:?}");
+        assert_eq!(try_create(&fixture.clusters[0].client, &id).await, None);
+    });
+}
+
+#[test]
+fn change_of_a_tenant_is_confirmed_only_once_every_cell_has_it() {
+    run_test(3, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let ((_, client), name) = (fixture.start_router("router", 0), "north".parse().unwrap());
+        let hashes = ["a", "b"].map(|digit| hash_api_key(&digit.repeat(40)).unwrap());
+        let create_settings = |count| SetTenant {
+            quotas: Quotas { sessions: Some(count), ..Quotas::default() },
+            generation: None,
+        };
+        client.set_tenant(&name, create_settings(1)).await.unwrap();
+        for hash in &hashes {
+            client.add_key(&name, hash, &KeySettings::default()).await.unwrap();
+        }
+        let count_keys = async |index: usize| {
+            fixture.clusters[index].client.list_keys(&name).await.unwrap().keys.len()
+        };
+
+        fixture.clusters[0].set_isolated(true);
+        client.revoke_key(&name, &hashes[0]).await.unwrap_err();
+        assert_eq!(count_keys(1).await, 1);
+        fixture.clusters[0].set_isolated(false);
+        fixture.add_cell(2).await.unwrap();
+        assert_eq!(join_all((0..3).map(count_keys)).await, [1; 3]);
+
+        fixture.clusters[1].set_isolated(true);
+        client.set_tenant(&name, create_settings(2)).await.unwrap_err();
+        fixture.clusters[1].set_isolated(false);
+        fixture.world.sleep(15 * SECOND).await;
+        client.set_tenant(&name, create_settings(2)).await.unwrap();
+        for cluster in &fixture.clusters {
+            assert_eq!(cluster.client.get_tenant(&name).await.unwrap().quotas.sessions, Some(2));
+        }
+        client.delete_tenant(&name).await.unwrap();
+        for cluster in &fixture.clusters {
+            assert_eq!(cluster.client.list_tenants().await.unwrap().tenants.len(), 1);
+        }
+    });
+}
+
+#[test]
+fn batch_is_split_by_cell_and_fails_only_for_the_items_of_an_unreachable_one() {
+    run_test(3, async |fixture| {
+        let old_id = list_moving_ids(2).next().unwrap();
+        assert_eq!(try_create(&fixture.clusters[0].client, &old_id).await, None);
+        for index in [1, 2] {
+            fixture.add_cell(index).await.unwrap();
+        }
+        let (_, client) = fixture.start_router("router", 0);
+        let ids = ["cell3-a", old_id.as_str(), "cell2-a", "cell1-a"];
+        let requests = ids.map(|id| create_request(&id.parse().unwrap()));
+        client.get_cluster().await.unwrap();
+        let send_batch = async |operation: &str, items: serde_json::Value| {
+            let line = format!("POST http://router/v1/batch/{operation}-sessions");
+            let (status, body) = fixture.send_request(&line, json!({ "items": items })).await;
+            assert_eq!(status, 200, "{body}");
+            let results = body["results"].as_array().unwrap();
+            assert!(results.iter().zip(ids).all(|(result, id)| result["id"] == id), "{body}");
+            Vec::from_iter(results.iter().map(|result| result["status"].as_u64().unwrap()))
+        };
+        assert_eq!(send_batch("create", json!(requests)).await, [201, 200, 201, 201]);
+        fixture.clusters[2].set_isolated(true);
+        let items = json!(ids.map(|id| json!({ "id": id })));
+        assert_eq!(send_batch("delete", items).await, [503, 204, 204, 204]);
+    });
+}

@@ -1,0 +1,51 @@
+# Cells
+
+## Problem
+
+One Raft group cannot carry a region's bursts, and its failure freezes everything. Several groups must still keep one promise that spans them: an id names at most one
+session, for ever, although clients choose ids, repeat creates, and reach routers that are outdated (R40).
+
+## Who may create an id
+
+| Option | Result |
+|---|---|
+| A directory service with a record for each id | Rejected without building it. Every create needs two commits, and the directory is again one group whose failure stops all creates. |
+| A table of slots, with a handover for each | The first plan. It needs an assignment policy, the table in each cell and router, and a fence against a late duplicate of an old handover. |
+| A consistent hash of the id and the number of cells | Chosen. Cells are never removed, so the list of members is the whole table, it only grows, and an id moves only to the newest cell. Archiving the longer list *is* the former owner's handover. A late duplicate is a shorter list, and is ignored. |
+
+The cost is that cells get equal shares and cannot be removed. Of 50,000 sequential ids, ten cells got 4,860 to 5,157 each. The hash omits the tenant, so that the router needs no
+authentication; two tenants' `s1` share a cell.
+
+## Existing sessions
+
+| Option | Result |
+|---|---|
+| The new owner asks the former ones at each create | No copy, but cell 1 would take part in every create for ever, and `apply` could not check the answer. |
+| A Bloom filter or hashes of the ids | Smaller, but a false positive is an id that no cell will create. |
+| The ids themselves | Chosen. The export includes the tombstones in the bucket, or a late duplicate would create a deleted id again, and what the former owner itself has imported. |
+
+Three cases were found by reading, before any test failed:
+
+- A create that is in progress at the handover is exported, and may then fail. Its record is removed without a tombstone, and each cell would refer to the other for ever. The former owner keeps such ids in `retained_ids`.
+- The new owner's failure would hide the former owner's sessions. So the router asks the owner and all former owners at once, about ln N + 1 cells, and caches the answer as a hint. It skips that if those had no session at the handover, or the id names its cell.
+- Replicas that lose their disks form a new cluster at the same URLs, which owns every id. Each routed request names its cluster.
+
+A recovery from the archive keeps R40 because an export waits until the members are archived. A backup can be older, so an imported cell creates nothing until it has the members of the others.
+
+## Forks and snapshots
+
+A fork shares its parent's objects, so it stays in that cell. Reserving each chosen id at its owner would allow any id, for two more archived commits, a dependency on every cell, and a
+directory entry that a tenant could add without a quota. Instead an id can name its cell, and a wrong one is refused with the prefix to use.
+
+Snapshot names are reused, so they do not fit a permanent owner. The router looks in all cells before it creates one. A second check after the create would exclude two successes, but two
+concurrent replacements could then delete each other's snapshot. Keeping both and refusing the name loses nothing.
+
+## The router does not hedge
+
+A 4xx means that the request applied nothing, and a resume without a fence is a new request each time. A second delivery by the router would break both. It moves to another replica only if
+it could not connect, and rotates among the healthy ones, so that the client's own hedge reaches another.
+
+## Tenants and templates
+
+Cell 1 decides, and a copy compares until it finds no difference, so racing or interrupted copies converge. Sending one request to all cells does not: generations differ between cells, and
+two updates can arrive in different orders. Dividing a quota by the number of cells would refuse a tenant whose forks all lie in one, so each cell enforces all of it.
