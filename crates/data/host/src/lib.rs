@@ -7,6 +7,7 @@
 
 mod cache_purge;
 mod coordinator;
+mod event_stream;
 mod health;
 mod host;
 mod metrics;

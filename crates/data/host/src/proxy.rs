@@ -26,6 +26,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm::VmError;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::event_stream::{EventStream, is_event_stream};
 use crate::host::{Host, VmSlot};
 
 /// From this number of open requests to a VM, each new one ends a half-closed tunnel. It is below
@@ -125,15 +126,6 @@ async fn wait_for_admission(
     slot.wait_for_value(|| host.with_machine(slot, admit)).await
 }
 
-/// Returns whether `response` is a stream of events, which need not end by itself.
-fn is_event_stream(response: &Response) -> bool {
-    let content_type =
-        response.headers().get(http::header::CONTENT_TYPE).map(HeaderValue::as_bytes);
-    content_type.is_some_and(|it| {
-        it.starts_with(b"application/connect+") || it.starts_with(b"text/event-stream")
-    })
-}
-
 fn create_abort_error() -> ApiError {
     ErrorCode::Unavailable
         .with_message("the VM stopped serving during the request; its outcome is unknown")
@@ -216,9 +208,15 @@ pub(crate) async fn proxy_request(
             .headers_mut()
             .insert(RESTORE_SOURCE_HEADER, HeaderValue::from_static(STORE_SOURCE));
     }
-    let is_unmarked_stream = is_event_stream(&response);
-    let guard_body =
-        |body| Body::new(GuardedBody { body, open_request, is_unmarked_stream, grant_wait: None });
+    let is_stream = is_event_stream(&response);
+    let guard_body = |body| {
+        let body = GuardedBody { body, open_request, grant_wait: None };
+        if is_stream {
+            Body::new(EventStream::new(body, |body| body.open_request.mark_stream()))
+        } else {
+            Body::new(body)
+        }
+    };
     Ok(rewrite_response(response).map(guard_body))
 }
 
@@ -226,8 +224,6 @@ pub(crate) async fn proxy_request(
 struct GuardedBody {
     body: Body,
     open_request: OpenRequest,
-    /// A stream is marked after its first event, with which its client can reattach.
-    is_unmarked_stream: bool,
     /// Holds back the next frame.
     grant_wait: Option<BoxFuture<'static, ()>>,
 }
@@ -247,9 +243,6 @@ impl http_body::Body for GuardedBody {
             self.grant_wait = None;
         }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        if std::mem::take(&mut self.is_unmarked_stream) {
-            self.open_request.mark_stream();
-        }
         Poll::Ready(frame.map(|frame| {
             self.open_request.check_may_respond().map_err(axum::Error::new).and(frame)
         }))
