@@ -49,3 +49,10 @@ it could not connect, and rotates among the healthy ones, so that the client's o
 
 Cell 1 decides, and a copy compares until it finds no difference, so racing or interrupted copies converge. Sending one request to all cells does not: generations differ between cells, and
 two updates can arrive in different orders. Dividing a quota by the number of cells would refuse a tenant whose forks all lie in one, so each cell enforces all of it.
+
+## Runs
+
+- A debug build with 40 synthetic hosts in each cell, on an overloaded machine: `cell add` took 4.3 s for a first cell with 21,000 sessions and 10 tenants. The 2,238 resumes that ran through the router meanwhile had no failure, and a p99
+  of 200 ms against 218 ms before. The router used about 0.65 ms of CPU for each resume with its eviction, and 0.13 ms for each create of a batch.
+- E2B's Python SDK created, ran commands, paused, connected, forked, took snapshots and listed on two cells of QEMU guests, and used cell 1 while the replicas of cell 2 were stopped.
+- The simulated cells created nothing after a recovery. That was the fixture: a synthetic host sent no inventory, for which a recovered cluster waits.

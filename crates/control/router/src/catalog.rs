@@ -191,5 +191,6 @@ pub(crate) async fn revoke_key(
     let cells = region.list_cells()?;
     let others = join_all(cells[1..].iter().map(|cell| cell.exchange(&request)));
     let (response, _) = join(cells[0].exchange(&request), others).await;
-    finish_change(&region, Subject::Tenant(name), &request, response?).await
+    let response = response.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+    finish_change(&region, Subject::Tenant(name), &request, response).await
 }

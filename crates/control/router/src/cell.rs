@@ -197,8 +197,20 @@ impl Cell {
         self.run_until_silent(replica, operation).await?
     }
 
-    /// Delivers `request` at most once: a second delivery could follow a refusal, or undo a later request.
+    /// Like [`Self::forward`], for one of several steps, whose failure says nothing about the others.
     pub(crate) async fn exchange(
+        &self,
+        request: &BufferedRequest,
+    ) -> Result<BufferedResponse, ApiError> {
+        self.forward(request).await.map_err(|error| match error.code {
+            ErrorCode::NotForwarded => ErrorCode::Unavailable.with_message(error),
+            _ => error,
+        })
+    }
+
+    /// Delivers `request` at most once: a second delivery could follow a refusal, or undo a later request.
+    /// Fails with `not_forwarded` if no replica has received it.
+    pub(crate) async fn forward(
         &self,
         request: &BufferedRequest,
     ) -> Result<BufferedResponse, ApiError> {
@@ -215,7 +227,7 @@ impl Cell {
                 Err(error) => connection_error = Some(self.record_connection_error(replica, error)),
             }
         }
-        Err(connection_error.unwrap_or_else(|| self.describe_silence()))
+        Err(mark_not_forwarded(connection_error.unwrap_or_else(|| self.describe_silence())))
     }
 
     fn record_connection_error(&self, replica: &Replica, error: TransportError) -> ApiError {
@@ -258,7 +270,7 @@ impl Cell {
     }
 }
 
-/// Tells the sender of a guest request that it may repeat the request.
+/// Tells the sender of a request that it was not applied.
 pub(crate) fn mark_not_forwarded(error: ApiError) -> ApiError {
     if error.code == ErrorCode::Unavailable {
         ErrorCode::NotForwarded.with_message(error)

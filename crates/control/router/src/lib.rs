@@ -25,7 +25,7 @@ use sandplane_client::{Client, ClientConfig, InvalidConfig};
 use sandplane_lifecycle::CellNumber;
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::server::finish_router;
-use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_protocol::{ApiError, ErrorCode, TokenSet};
 use sandplane_runtime::{Request, Response, Runtime};
 
 pub use crate::addition::{AdditionError, CopyBuilds, add_cells, synchronize_cells};
@@ -38,15 +38,22 @@ pub const DEFAULT_MAX_CELL_REQUESTS: usize = 4096;
 /// Settings of a router.
 #[derive(Clone, Debug)]
 pub struct RouterConfig {
-    /// Coordinators of any cells, from which it learns the others, and a client token for its probes.
-    pub client: ClientConfig,
+    /// Coordinators of any cells, from which it learns the others.
+    pub coordinator_urls: Vec<String>,
+    /// Its first token is that of the probes. A client token suffices.
+    pub probe_tokens: TokenSet,
     /// Limit on the open requests to each cell, so that a cell that hangs cannot take all connections.
     pub max_cell_requests: usize,
 }
 
 /// Returns the routes of a router. It probes the cells until they are dropped.
+///
+/// # Panics
+/// If `config.probe_tokens` is empty.
 pub fn create_router(runtime: Runtime, config: RouterConfig) -> Result<Router, InvalidConfig> {
-    let client = Client::new(runtime.clone(), config.client.clone())?;
+    let token = config.probe_tokens.get_primary().expect("probe_tokens is not empty");
+    let client =
+        Client::new(runtime.clone(), ClientConfig::new(config.coordinator_urls.clone(), token))?;
     let router = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(listing::list_sessions))
         .route("/v1/sessions/{id}", any(sessions::forward_request))

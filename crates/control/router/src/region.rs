@@ -8,7 +8,7 @@ use http::{HeaderMap, Method, header};
 use parking_lot::Mutex;
 use sandplane_client::Client;
 use sandplane_lifecycle::{CellNumber, LogIndex};
-use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_protocol::{ApiError, ErrorCode, TokenSet, api};
 use sandplane_runtime::Runtime;
 use serde::de::DeserializeOwned;
 
@@ -28,7 +28,7 @@ pub(crate) struct Region {
     pub(crate) client: Client,
     pub(crate) locations: LocationCache,
     max_cell_requests: usize,
-    probe: BufferedRequest,
+    probe_tokens: TokenSet,
     /// With the version of their members.
     cells: Mutex<(Cells, LogIndex)>,
     /// Why no cell is known yet.
@@ -41,13 +41,12 @@ fn create_cell_request(headers: &HeaderMap) -> BufferedRequest {
 
 impl Region {
     pub(crate) fn start(runtime: Runtime, client: Client, config: RouterConfig) -> Arc<Self> {
-        let credentials = [(header::AUTHORIZATION, config.client.api_token.to_header_value())];
         let region = Arc::new(Self {
             runtime,
             client,
             locations: LocationCache::default(),
             max_cell_requests: config.max_cell_requests,
-            probe: create_cell_request(&credentials.into_iter().collect()),
+            probe_tokens: config.probe_tokens,
             cells: Mutex::default(),
             discovery_error: Mutex::new("no coordinator has answered".to_owned()),
         });
@@ -143,8 +142,11 @@ impl Region {
 }
 
 /// Asks one configured coordinator until any cell is known.
-async fn discover_cells(region: Weak<Region>, client: Client) {
+async fn discover_cells(region: Weak<Region>, mut client: Client) {
     while let Some(region) = region.upgrade().filter(|region| region.list_cells().is_err()) {
+        if let Some(token) = region.probe_tokens.get_primary() {
+            client = client.with_token(token, Default::default());
+        }
         let cause = match client.get_cell().await {
             Ok(cell) if cell.number.is_some() => return region.adopt_members(&cell.region),
             Ok(cell) => format!("cluster {} is no cell; run `sandplane cell add`", cell.cluster),
@@ -159,7 +161,11 @@ async fn discover_cells(region: Weak<Region>, client: Client) {
 
 async fn probe_replica(region: Weak<Region>, cell: Weak<Cell>, index: usize) {
     while let Some((region, cell)) = region.upgrade().zip(cell.upgrade()) {
-        if let Some(status) = cell.probe_replica(index, &region.probe).await {
+        let token = region.probe_tokens.get_primary();
+        let credentials =
+            token.iter().map(|token| (header::AUTHORIZATION, token.to_header_value()));
+        let probe = create_cell_request(&credentials.collect());
+        if let Some(status) = cell.probe_replica(index, &probe).await {
             region.adopt_members(&status.region);
         }
         let delay = region.runtime.sleep(PROBE_INTERVAL);

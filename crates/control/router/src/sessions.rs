@@ -46,7 +46,7 @@ impl Region {
         request: &BufferedRequest,
     ) -> Result<(Arc<Cell>, BufferedResponse), ApiError> {
         for _ in 0..2 {
-            let result = cell.exchange(request).await;
+            let result = cell.forward(request).await;
             let response =
                 result.inspect_err(|_| self.locations.set_hint(id, &request.headers, None))?;
             if !may_be_misdirected(response.get_status()) {
@@ -91,7 +91,7 @@ pub(crate) async fn forward_request(
 ) -> Result<Response, ApiError> {
     let id =
         parameters["id"].parse().map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
-    let cell = region.guess_cell(&id, &request.headers).await?;
+    let cell = region.guess_cell(&id, &request.headers).await.map_err(mark_not_forwarded)?;
     Ok(region.deliver_request(&id, cell, &request).await?.1.into())
 }
 

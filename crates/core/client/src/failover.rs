@@ -87,7 +87,7 @@ impl HedgePolicies {
 #[derive(Clone)]
 struct Replica {
     attempt_timeout: Duration,
-    /// Its last attempt could not connect or found no capacity, so no transfer is in progress.
+    /// Its last attempt could not connect, reached no cell or found no capacity, so no transfer is in progress.
     has_refused: bool,
     /// Its last ended attempt could not connect.
     is_unreachable: bool,
@@ -239,7 +239,8 @@ impl<'a, T> Call<'a, T> {
     fn record_failure(&mut self, target: usize, error: &ClientError) {
         let replica = &mut self.replicas[target];
         replica.is_unreachable = error.is_not_sent();
-        replica.has_refused = error.is_not_sent() || error.code() == Some(ErrorCode::NoCapacity);
+        replica.has_refused = error.is_not_sent()
+            || matches!(error.code(), Some(ErrorCode::NoCapacity | ErrorCode::NotForwarded));
         if matches!(error.cause, Cause::Timeout(_)) {
             replica.attempt_timeout = replica.attempt_timeout.saturating_mul(2);
         }

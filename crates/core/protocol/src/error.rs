@@ -45,7 +45,7 @@ pub enum ErrorCode {
     NoCapacity,
     /// A node did not answer in time. The outcome is unknown.
     Unavailable,
-    /// A coordinator resumed the session, but the guest did not receive the request; send it again.
+    /// The guest, or behind a router the cell, did not receive the request; send it again.
     NotForwarded,
     /// The session was created, but was evicted or lost before its binding was returned.
     CreateInterrupted,

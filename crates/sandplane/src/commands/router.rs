@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use sandplane_protocol::TokenSet;
 use sandplane_router::{DEFAULT_MAX_CELL_REQUESTS, RouterConfig, create_router};
 
 use crate::arguments::ConnectionArguments;
@@ -36,6 +37,16 @@ pub(crate) async fn run_router(arguments: RouterArguments) -> anyhow::Result<()>
     let client = connection.create_unprivileged_config()?;
     connection.transport.check_urls("--coordinators", &client.coordinator_urls)?;
     let process = NodeProcess::bind(listen, &server, &connection.transport)?;
-    let router = create_router(process.get_runtime(), RouterConfig { client, max_cell_requests })?;
+    let probe_tokens = TokenSet::from(client.api_token);
+    let config = RouterConfig {
+        coordinator_urls: client.coordinator_urls,
+        probe_tokens: probe_tokens.clone(),
+        max_cell_requests,
+    };
+    let router = create_router(process.get_runtime(), config)?;
+    let process = process.with_reload(move || {
+        probe_tokens.replace(&connection.create_unprivileged_config()?.api_token.into());
+        Ok(())
+    });
     process.serve_router(router, std::future::pending(), async {}).await
 }

@@ -157,9 +157,13 @@ impl Cluster {
             .for_each(|machine| self.world.network().set_isolated(machine, is_isolated));
     }
 
+    pub(crate) fn kill_host(&self) {
+        self.host.borrow_mut().take().unwrap().kill();
+    }
+
     /// Ends the host and the replicas, and erases the replicas' disks.
     pub(crate) fn erase(&self) {
-        self.host.borrow_mut().take().unwrap().kill();
+        self.kill_host();
         for (index, machine) in self.machines.iter().enumerate() {
             self.kill_replica(index);
             machine.disk().erase();
@@ -218,8 +222,11 @@ impl Fixture {
     /// Starts a router that knows only the cluster at `index`, and returns it with a client of it.
     pub(crate) fn start_router(&self, name: &str, index: usize) -> (Process, Client) {
         let (process, seed) = (self.world.start_process(name), &self.clusters[index].client);
-        let client = ClientConfig::new(seed.get_urls().to_vec(), create_token("api"));
-        let config = RouterConfig { client, max_cell_requests: MAX_CELL_REQUESTS };
+        let config = RouterConfig {
+            coordinator_urls: seed.get_urls().to_vec(),
+            probe_tokens: create_token("api").into(),
+            max_cell_requests: MAX_CELL_REQUESTS,
+        };
         process.serve(&format!("http://{name}"), create_router(process.runtime(), config).unwrap());
         (process, self.connect(vec![format!("http://{name}")]))
     }

@@ -1,7 +1,7 @@
 //! The router's answers while a cell hangs, is replaced by an empty cluster, or is imported from a backup.
 
 use futures::future::{join, join_all};
-use sandplane_client::Client;
+use sandplane_client::{Client, Outcome};
 use sandplane_lifecycle::{CellNumber, Refusal, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{KeySettings, Quotas, SetTenant, hash_api_key};
@@ -203,5 +203,64 @@ fn batch_is_split_by_cell_and_fails_only_for_the_items_of_an_unreachable_one() {
         fixture.clusters[2].set_isolated(true);
         let items = json!(ids.map(|id| json!({ "id": id })));
         assert_eq!(send_batch("delete", items).await, [503, 204, 204, 204]);
+    });
+}
+
+#[test]
+fn create_in_a_dead_cell_ends_without_the_transfer_timeout_and_is_known_not_to_be_applied() {
+    run_test(2, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let (_, router) = fixture.start_router("router", 0);
+        router.get_cluster().await.unwrap();
+        fixture.clusters[1].erase();
+        fixture.world.sleep(SECOND).await;
+        // It has the default timeouts.
+        let client = fixture.clusters[0].client.with_urls(router.get_urls().to_vec()).unwrap();
+        let (start_time, request) =
+            (fixture.world.now(), create_request(&"cell2-a".parse().unwrap()));
+        assert_eq!(client.create_session(&request).await.unwrap_err().outcome, Outcome::NotApplied);
+        assert!(fixture.world.now() - start_time < 60 * SECOND);
+    });
+}
+
+#[test]
+fn id_that_has_only_a_tombstone_stays_deleted_through_two_handovers() {
+    run_test(3, async |fixture| {
+        let is_taken_twice = |id: &SessionId| id.compute_owner(CellNumber(3)) == CellNumber(3);
+        let (id, first) = (list_moving_ids(2).find(is_taken_twice).unwrap(), &fixture.clusters[0]);
+        assert_eq!(try_create(&first.client, &id).await, None);
+        first.client.delete_session(&id, None).await.unwrap();
+        while first.read_state(|state| state.get_record(&id).is_some()) {
+            fixture.world.sleep(SECOND).await;
+        }
+        for index in [1, 2] {
+            fixture.add_cell(index).await.unwrap();
+        }
+        let (_, client) = fixture.start_router("router", 2);
+        assert_eq!(try_create(&client, &id).await, Some(ErrorCode::SessionDead));
+        assert_eq!(client.get_session(&id).await.unwrap_err().code(), Some(ErrorCode::NotFound));
+    });
+}
+
+#[test]
+fn id_whose_create_fails_after_the_handover_can_still_be_created() {
+    run_test(2, async |fixture| {
+        let (id, first) = (list_moving_ids(2).next().unwrap(), &fixture.clusters[0]);
+        first.kill_host();
+        let add_cell = async {
+            while first.read_state(|state| state.get_session(&id).is_none()) {
+                fixture.world.sleep(SECOND / 100).await;
+            }
+            fixture.add_cell(1).await.unwrap();
+            assert!(first.read_state(|state| state.get_session(&id).is_some()));
+        };
+        let client = fixture.connect(first.client.get_urls().to_vec());
+        join(client.create_session(&create_request(&id)), add_cell).await.0.unwrap_err();
+        while first.read_state(|state| state.get_session(&id).is_some()) {
+            fixture.world.sleep(SECOND).await;
+        }
+        first.start_host().await;
+        assert_eq!(try_create(&fixture.start_router("router", 1).1, &id).await, None);
+        assert!(first.read_state(|state| state.get_session(&id).is_some()));
     });
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use sandplane_client::Client;
+use sandplane_client::{Client, ClientError};
 use sandplane_lifecycle::{HostState, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::activity::{Activity, ActivityCounts, SourceCounts};
 use sandplane_protocol::inspection::{Overview, Replica, Severity};
+use serde_json::json;
 use tokio::time::timeout;
 
 use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic};
@@ -17,65 +18,83 @@ use crate::output::{OutputFormat, format_optional, format_table, print_diagnosti
 /// The status is needed most when requests fail, so it does not wait long for the hosts' figures.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
-    let overview = match client.get_overview().await {
-        Err(error) if error.code() == Some(ErrorCode::Misdirected) => {
-            return show_region_status(client, format).await;
-        }
-        result => result?,
-    };
-    let activity = match format.is_json() || overview.is_stale {
-        true => None,
-        false => timeout(ACTIVITY_TIMEOUT, client.get_activity()).await.ok().and_then(Result::ok),
-    };
-    // A failure outranks a closed standard output, which exits with 0.
-    let printed = format.print_result(&overview, format_overview(&overview, activity.as_ref()));
-    let list_messages = |severity| {
-        let host_problems = activity.iter().flat_map(|activity| &activity.problems);
-        let problems = overview
-            .problems
-            .iter()
-            .chain(host_problems)
-            .filter(|problem| problem.severity == severity);
-        Vec::from_iter(problems.map(|problem| problem.message.as_str()))
-    };
-    for message in list_messages(Severity::Warning) {
-        print_diagnostic(format_args!("warning: {message}"));
+/// What one cluster reports.
+struct Status {
+    overview: Overview,
+    activity: Option<Activity>,
+}
+
+impl Status {
+    async fn read(client: &Client, format: OutputFormat) -> Result<Self, ClientError> {
+        let overview = client.get_overview().await?;
+        let activity = match format.is_json() || overview.is_stale {
+            true => None,
+            false => {
+                timeout(ACTIVITY_TIMEOUT, client.get_activity()).await.ok().and_then(Result::ok)
+            }
+        };
+        Ok(Self { overview, activity })
     }
-    let errors = list_messages(Severity::Error);
+
+    fn format_text(&self) -> String {
+        format_overview(&self.overview, self.activity.as_ref())
+    }
+
+    fn list_problems(&self, prefix: &str) -> Vec<(Severity, String)> {
+        let host_problems = self.activity.iter().flat_map(|activity| &activity.problems);
+        let problems = self.overview.problems.iter().chain(host_problems);
+        problems.map(|problem| (problem.severity, format!("{prefix}{}", problem.message))).collect()
+    }
+}
+
+pub(super) async fn show_status(client: &Client, format: OutputFormat) -> anyhow::Result<()> {
+    let (printed, problems) = match Status::read(client, format).await {
+        Ok(status) => {
+            (format.print_result(&status.overview, status.format_text()), status.list_problems(""))
+        }
+        Err(error) if error.code() == Some(ErrorCode::Misdirected) => {
+            print_cells(client, format).await?
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let mut errors = Vec::new();
+    for (severity, message) in problems {
+        match severity {
+            Severity::Warning => print_diagnostic(format_args!("warning: {message}")),
+            Severity::Error => errors.push(message),
+        }
+    }
+    // A failure outranks a closed standard output, which exits with 0.
     ensure!(errors.is_empty(), errors.join("\nerror: "));
     printed
 }
 
-/// Shows the overview of each cell behind `router`.
-async fn show_region_status(router: &Client, format: OutputFormat) -> anyhow::Result<()> {
+/// Prints the status of each cell behind `router`. Returns the result of that, and their problems.
+async fn print_cells(
+    router: &Client,
+    format: OutputFormat,
+) -> anyhow::Result<(anyhow::Result<()>, Vec<(Severity, String)>)> {
     let region = router.get_cell().await?.region;
-    let read_overview = async |number| {
+    let read_status = async |number| {
         let urls = router.get_urls().iter().map(|url| format!("{url}/cells/{number}"));
-        anyhow::Ok(router.with_urls(urls.collect())?.get_overview().await?)
+        anyhow::Ok(Status::read(&router.with_urls(urls.collect())?, format).await?)
     };
-    let reads = region.list_cells().map(async |(number, _)| (number, read_overview(number).await));
-    let (mut cells, mut sections, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+    let reads = region.list_cells().map(async |(number, _)| (number, read_status(number).await));
+    let (mut cells, mut sections, mut problems) = (Vec::new(), Vec::new(), Vec::new());
     for (number, result) in futures::future::join_all(reads).await {
-        let error = result.as_ref().err().map(ToString::to_string);
-        errors.extend(error.iter().map(|error| format!("cell {number}: {error}")));
-        if let Ok(overview) = &result {
-            sections.push(format!("Cell {number}\n{}", format_overview(overview, None)));
-            for problem in &overview.problems {
-                let message = format!("cell {number}: {}", problem.message);
-                match problem.severity {
-                    Severity::Error => errors.push(message),
-                    Severity::Warning => print_diagnostic(format_args!("warning: {message}")),
-                }
+        let prefix = format!("cell {number}: ");
+        match &result {
+            Ok(status) => {
+                sections.push(format!("Cell {number}\n{}", status.format_text()));
+                problems.extend(status.list_problems(&prefix));
             }
+            Err(error) => problems.push((Severity::Error, format!("{prefix}{error}"))),
         }
-        cells
-            .push(serde_json::json!({ "number": number, "overview": result.ok(), "error": error }));
+        let error = result.as_ref().err().map(ToString::to_string);
+        let overview = result.ok().map(|status| status.overview);
+        cells.push(json!({ "number": number, "overview": overview, "error": error }));
     }
-    let printed =
-        format.print_result(&serde_json::json!({ "cells": cells }), sections.join("\n\n"));
-    ensure!(errors.is_empty(), errors.join("\nerror: "));
-    printed
+    Ok((format.print_result(&json!({ "cells": cells }), sections.join("\n\n")), problems))
 }
 
 fn format_overview(overview: &Overview, activity: Option<&Activity>) -> String {
