@@ -80,3 +80,8 @@ export interface Tenant {
   usage: Record<string, number>;
   quotas: Record<string, number | null>;
 }
+export interface Cell {
+  number: number | null;
+  is_open: boolean;
+  region: { members: { cluster: string; urls: string[] }[] };
+}

@@ -122,6 +122,11 @@ test("an operator watches a drain and reads a session's history", async (context
   await waitForText("#sessions .deleted b", /^1$/);
   assert.equal(await page.textContent("#sessions .dead b"), "0");
 
+  assert.equal(await page.isVisible("#cell-section"), false);
+  runCli(`cell add ${cluster.coordinators.map((/** @type {{url: string}} */ { url }) => url)}`);
+  await waitForText("#cell-name", "cell 1 of 1");
+  await waitForText("#cells", "this cell");
+
   await page.click("#sign-out");
   await submitInput("#token", "\u201cwrong-token\u201d");
   await waitForText("#error", "ASCII");

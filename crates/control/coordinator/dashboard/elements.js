@@ -58,3 +58,10 @@ export function renderProblems(id, problems) {
     ...problems.map(({ severity, message }) => createElement("li", [message], severity)),
   );
 }
+
+/** Returns a space and a link for each of the replicas' `urls`. @param {string[]} urls */
+export function createDashboardLinks(urls) {
+  const createLink = (/** @type {string} */ url) =>
+    Object.assign(createElement("a", [url]), { href: `${url}/dashboard` });
+  return urls.filter((url) => /^https?:/.test(url)).flatMap((url) => [" ", createLink(url)]);
+}

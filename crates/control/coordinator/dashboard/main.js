@@ -1,6 +1,7 @@
 // Signs in, polls the API and handles the controls.
 
 import { renderActivity, renderTenants } from "./activity.js";
+import { renderCells } from "./cells.js";
 import { getElement } from "./elements.js";
 import { findMatchingHosts, renderHosts } from "./hosts.js";
 import {
@@ -203,4 +204,5 @@ void pollView(
   ACTIVITY_INTERVAL_PER_HOST_MS,
 );
 void pollView(() => loadView("tenants", "tenants-error", renderTenants));
+void pollView(() => loadView("cell", "cells-error", renderCells));
 void pollView(loadHistory);

@@ -1,7 +1,7 @@
 // Renders the overview, the uploads and a session's history.
 
 import {
-  createElement,
+  createDashboardLinks,
   createRow,
   formatBytes,
   formatCount,
@@ -25,7 +25,9 @@ export function clearViews() {
   /** @type {HTMLInputElement} */ (getElement("host-search")).value = "";
   renderHosts([], undefined);
   document
-    .querySelectorAll("[role=alert], table, .cards, .note, #legend, #hosts, #alternatives")
+    .querySelectorAll(
+      "[role=alert], table, .cards, .note, #legend, #hosts, #alternatives, #cell-name",
+    )
     .forEach((element) => element.replaceChildren());
   /** @type {HTMLFormElement} */ (getElement("history-form")).reset();
 }
@@ -41,13 +43,8 @@ export function renderAge(ageMs) {
 
 /** Links to the dashboards of `replicas`, for when this one does not answer. @param {Replica[]} replicas */
 export function renderAlternatives(replicas) {
-  const urls = replicas
-    .map(({ url }) => url)
-    .filter((url) => /^https?:/.test(url) && url !== location.origin);
-  const links = urls.flatMap((url) => [
-    " ",
-    Object.assign(createElement("a", [url]), { href: `${url}/dashboard` }),
-  ]);
+  const urls = replicas.map(({ url }) => url).filter((url) => url !== location.origin);
+  const links = createDashboardLinks(urls);
   getElement("alternatives").replaceChildren(
     ...(links.length ? ["Other replicas:", ...links] : []),
   );
@@ -63,7 +60,7 @@ export function renderOverview(overview) {
     ...sessions,
     dead: sessions.dead - deleted_count,
     deleted: deleted_count,
-    "of these need a rollback": overview.rollback_required_count,
+    "of all need a rollback": overview.rollback_required_count,
   };
   renderCards(
     "sessions",

@@ -8,11 +8,12 @@ const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; form-action 'none'; frame-ancestors 'none'; base-uri 'none'";
 
 /// The path, content type and content of each file.
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/dashboard", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard/style.css", "text/css", include_str!("../dashboard/style.css")),
     ("/dashboard/main.js", "text/javascript", include_str!("../dashboard/main.js")),
     ("/dashboard/activity.js", "text/javascript", include_str!("../dashboard/activity.js")),
+    ("/dashboard/cells.js", "text/javascript", include_str!("../dashboard/cells.js")),
     ("/dashboard/elements.js", "text/javascript", include_str!("../dashboard/elements.js")),
     ("/dashboard/hosts.js", "text/javascript", include_str!("../dashboard/hosts.js")),
     ("/dashboard/views.js", "text/javascript", include_str!("../dashboard/views.js")),

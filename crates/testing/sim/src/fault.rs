@@ -245,7 +245,7 @@ impl FaultKind {
     /// Returns the fault's parameters, with counts in place of long lists of nodes.
     pub(crate) fn describe(&self) -> String {
         let describe_nodes = |nodes: &[Node]| match nodes {
-            [first, _, _, _, _, _, _, _, ..] => format!("{} nodes from {first} on", nodes.len()),
+            [first, _, _, _, _, _, _, _, ..] => format!("{first} and {} others", nodes.len() - 1),
             _ => nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(", "),
         };
         let details = match self {
@@ -268,7 +268,15 @@ impl FaultKind {
                 format!("{}, {:.1}%", Node::Host(*number), share * 100.0)
             }
             Self::DamagedObjects(class, share) => format!("{class:?}, {:.1}%", share * 100.0),
-            Self::Messages(path, fault) => format!("{path}, {fault:?}"),
+            Self::Messages(path, fault) => match fault {
+                MessageFault::DropRequest => format!("{path}, requests lost"),
+                MessageFault::DropResponse => format!("{path}, responses lost"),
+                MessageFault::DelayRequest(delay) => format!("{path}, requests {delay:.1?} late"),
+                MessageFault::DelayResponse(delay) => format!("{path}, responses {delay:.1?} late"),
+                MessageFault::DuplicateRequest(delay) => {
+                    format!("{path}, requests repeated after {delay:.1?}")
+                }
+            },
             Self::Latency(node, delay) => format!("{node}, {delay:.1?}"),
             Self::WallClockStep(node, seconds) => format!("{node}, {seconds:+} s"),
             Self::Crash { node, disk: Some(DiskFault::Emptied), .. } => {

@@ -67,8 +67,8 @@ fn sum_replies(replies: &[(HostId, Option<HostActivity>)]) -> Activity {
     }
     if let Some(names) = describe_host_ids(overdue_hosts) {
         let message = format!(
-            "VMs with writes that are unsaved for longer than max_unsaved_age: {} on {names}; do not \
-             reboot those hosts, and see `fleet uploads`",
+            "VMs on {names} have writes that are unsaved for longer than max_unsaved_age: {}; do not \
+             reboot there, and see `fleet uploads`",
             activity.overdue_count
         );
         activity.problems.push(Problem::warning("saves_overdue", message));

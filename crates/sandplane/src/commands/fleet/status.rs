@@ -146,7 +146,7 @@ fn format_activity(activity: &Activity) -> String {
         [cache, peer, store].map(|SourceCounts { bytes, fault_count, .. }| {
             format!("{} ({fault_count} page faults)", ByteSize(bytes))
         });
-    let oldest_write = activity.unsaved_age_host.as_ref().map_or("none".to_owned(), |host| {
+    let oldest_write = activity.unsaved_age_host.as_ref().map_or("none known".to_owned(), |host| {
         format!("{:.0} s on {host}", activity.unsaved_age_seconds)
     });
     let omission = match activity.omitted_host_count {

@@ -40,7 +40,7 @@ pub(super) async fn run_race(
 ) -> u64 {
     let (world, runtime) = (cluster.world(), cluster.client_runtime());
     world.sleep(race.at.0).await;
-    let description = format_args!("{} sessions", race.session_count);
+    let description = format_args!("race on {} sessions", race.session_count);
     cluster.monitor().annotate("race", race.duration.0, description);
     let create_client = |node: crate::Node| {
         let config = ClientConfig {

@@ -11,7 +11,7 @@ const FONT: (&str, u32) = ("sans-serif", 15);
 const LABEL_WIDTH: u32 = 70;
 const GRID_COLOR: RGBColor = RGBColor(232, 232, 232);
 const ROW_HEIGHT: u32 = 26;
-const MARK_COLOR: RGBAColor = RGBAColor(0, 0, 0, 0.07);
+const MARK_COLOR: RGBColor = RGBColor(250, 240, 224);
 
 /// The Okabe-Ito palette, whose colors differ under color blindness too.
 pub(super) const COLORS: [RGBColor; 7] = [
@@ -81,6 +81,10 @@ where
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
         let mut chart = create_builder(&area).build_cartesian_2d(seconds.clone(), axis)?;
+        chart.draw_series(marks.iter().map(|mark| {
+            let corners = [(mark.start, values.start), (get_bar_end(mark, &seconds), values.end)];
+            Rectangle::new(corners, MARK_COLOR.filled())
+        }))?;
         chart
             .configure_mesh()
             .light_line_style(TRANSPARENT)
@@ -90,10 +94,6 @@ where
             .x_label_formatter(&|&value| format_seconds(value))
             .y_label_formatter(&|&value| format_number(value))
             .draw()?;
-        chart.draw_series(marks.iter().map(|mark| {
-            let corners = [(mark.start, values.start), (get_bar_end(mark, &seconds), values.end)];
-            Rectangle::new(corners, MARK_COLOR.filled())
-        }))?;
         for Series { color, points, .. } in series {
             for run in points.split(|&(_, value)| value < values.start) {
                 chart.draw_series(match *run {
