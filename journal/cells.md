@@ -56,3 +56,5 @@ two updates can arrive in different orders. Dividing a quota by the number of ce
   of 200 ms against 218 ms before. The router used about 0.65 ms of CPU for each resume with its eviction, and 0.13 ms for each create of a batch.
 - E2B's Python SDK created, ran commands, paused, connected, forked, took snapshots and listed on two cells of QEMU guests, and used cell 1 while the replicas of cell 2 were stopped.
 - The simulated cells created nothing after a recovery. That was the fixture: a synthetic host sent no inventory, for which a recovered cluster waits.
+- Seeds 0 to 99 of `cargo test --test region -- --include-ignored` pass: three cells are added by a process that crashes, under partitions, duplicates, paused routers and a recovery, while half of the requests bypass the routers.
+  Their hosts are synthetic, and `swarm` has no cells.
