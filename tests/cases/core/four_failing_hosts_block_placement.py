@@ -52,4 +52,4 @@ def check_placement():
     return f"{created_count} of {SESSION_COUNT} sessions were created"
 
 
-run_case(check_placement)
+run_case(check_placement, host_options=["no_peer_reads"])

@@ -39,4 +39,4 @@ def check_read_only_disk():
     return f"DELETE gives {deletion.status}; the host is {description['state']} and {description['health']}"
 
 
-run_case(check_read_only_disk)
+run_case(check_read_only_disk, host_options=["evict_on_drain"])

@@ -37,4 +37,4 @@ def check_refused_resume():
     return f"the resume gave {response and response.status}, and the binding {answer.status}"
 
 
-run_case(check_refused_resume)
+run_case(check_refused_resume, host_options=["evict_on_drain"])

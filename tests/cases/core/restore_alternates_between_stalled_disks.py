@@ -39,4 +39,4 @@ def check_stalled_disks():
     return f"the create gave {response.status} after {response.elapsed:.0f} s, at epoch {session['epoch']}"
 
 
-run_case(check_stalled_disks)
+run_case(check_stalled_disks, host_options=["no_peer_reads"])

@@ -63,4 +63,4 @@ def check_stalled_disk():
     return f"the resume gave {response.status} after {response.elapsed:.1f} s, and {failure_count} of 6 creates failed"
 
 
-run_case(check_stalled_disk)
+run_case(check_stalled_disk, host_options=["no_peer_reads"])

@@ -44,4 +44,4 @@ def check_stalled_disk():
     return f"{blocked_count} of 3 resumes got no binding within {RESUME_TIMEOUT_SECONDS} s"
 
 
-run_case(check_stalled_disk)
+run_case(check_stalled_disk, host_options=["no_peer_reads"])

@@ -36,4 +36,4 @@ def check_undrain():
     return f"the read ended with status {response.status}, {seconds:.1f} s after the undrain"
 
 
-run_case(check_undrain)
+run_case(check_undrain, host_options=["evict_on_drain"])

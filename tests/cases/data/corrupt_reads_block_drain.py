@@ -63,4 +63,4 @@ def check_drain():
     return f"{figure}; {host.store_proxy.corrupted_count} corrupt reads"
 
 
-run_case(check_drain)
+run_case(check_drain, host_options=["evict_on_drain", "no_peer_reads"])

@@ -55,4 +55,4 @@ def check_rollback():
     return f"statuses {statuses}; corrupted replies {cluster.hosts['host-2'].store_proxy.corrupted_count}"
 
 
-run_case(check_rollback, timeout=240)
+run_case(check_rollback, timeout=240, host_options=["no_peer_reads"])

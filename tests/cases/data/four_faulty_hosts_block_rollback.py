@@ -64,4 +64,4 @@ def check_rollback():
     return f"statuses {statuses} with {FAULTY_HOST_COUNT} faulty hosts"
 
 
-run_case(check_rollback, timeout=300)
+run_case(check_rollback, timeout=300, host_options=["no_peer_reads"])

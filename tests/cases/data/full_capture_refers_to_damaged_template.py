@@ -61,4 +61,4 @@ def check_full_capture():
     return f"read {response.status}; {describe_session(cluster, 's1')}"
 
 
-run_case(check_full_capture)
+run_case(check_full_capture, host_options=["no_peer_reads"])

@@ -67,4 +67,4 @@ def check_placement():
     return f"resumed on {host['id']} ({host['health']}); read status {read.status}; {describe_session(cluster, 's1')}"
 
 
-run_case(check_placement, timeout=300)
+run_case(check_placement, timeout=300, host_options=["no_peer_reads"])

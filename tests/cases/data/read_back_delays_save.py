@@ -6,6 +6,7 @@ are not limited. Write "new" and evict. 45 s later, kill the host with its VM. R
 Expected: the session reads "new". storage.md says that a dirty VM is checkpointed 30 s after its
 last request, and the upload took less than a second.
 With --control the bandwidth is not limited. With --no-evict the session is not evicted, and its checkpoint saves it.
+With --pins the hosts have the default settings.
 """
 
 import os
@@ -15,11 +16,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_equal, run_case, wait_until
-from harness.data_support import IS_CONTROL, describe_session
+from harness.data_support import IS_CONTROL, READ_BACK_FLAGS, describe_session
 
 
 def check_save():
-    cluster = Cluster(2, SHORT_LEASE_FLAGS, host_flags="--read-back")
+    cluster = Cluster(2, SHORT_LEASE_FLAGS, host_flags=READ_BACK_FLAGS)
     session = cluster.create_session("s1", b"old" + os.urandom(160 * MIB))
     cluster.checkpoint_session("s1")
     manifests = set(cluster.list_objects(".manifest"))

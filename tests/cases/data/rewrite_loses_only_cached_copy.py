@@ -64,4 +64,4 @@ def check_rewrite():
     return figure
 
 
-run_case(check_rewrite)
+run_case(check_rewrite, host_options=["no_peer_reads"])

@@ -75,4 +75,4 @@ def check_rollback():
     return f"retry {response.status}; read {read.status}; {describe_session(cluster, 's1')}; host-1: {host.list_vms()}"
 
 
-run_case(check_rollback, timeout=180)
+run_case(check_rollback, timeout=180, host_options=["no_peer_reads"])

@@ -50,4 +50,4 @@ def check_eviction():
     return figure
 
 
-run_case(check_eviction)
+run_case(check_eviction, host_options=["evict_on_drain", "no_peer_reads"])

@@ -62,4 +62,4 @@ def check_drain():
     return figure
 
 
-run_case(check_drain, 2 * WAIT_SECONDS + 60)
+run_case(check_drain, 2 * WAIT_SECONDS + 60, host_options=["evict_on_drain", "no_peer_reads"])

@@ -52,4 +52,4 @@ def check_bad_sector():
     return figure
 
 
-run_case(check_bad_sector)
+run_case(check_bad_sector, host_options=["no_peer_reads"])

@@ -54,4 +54,4 @@ def check_eager_guest():
     return description
 
 
-run_case(check_eager_guest, 240)
+run_case(check_eager_guest, 240, host_options=["no_peer_reads"])

@@ -34,4 +34,4 @@ def check_restored_pages():
     return f"pages of the saved data: {counts}"
 
 
-run_case(check_restored_pages)
+run_case(check_restored_pages, host_options=["no_peer_reads"])

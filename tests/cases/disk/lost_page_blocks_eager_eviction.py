@@ -54,4 +54,4 @@ def check_eviction():
     return description
 
 
-run_case(check_eviction, 240)
+run_case(check_eviction, 240, host_options=["no_peer_reads"])

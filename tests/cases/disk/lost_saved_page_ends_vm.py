@@ -40,4 +40,4 @@ def check_lost_saved_page():
     return describe_session(cluster, "s1")
 
 
-run_case(check_lost_saved_page)
+run_case(check_lost_saved_page, host_options=["no_peer_reads"])

@@ -47,4 +47,4 @@ def check_agent_start():
     return f"state={session['state']}, dead_reason={session['dead_reason']}"
 
 
-run_case(check_agent_start)
+run_case(check_agent_start, host_options=["evict_on_drain"])

@@ -64,4 +64,4 @@ def check_eviction():
     return figure
 
 
-run_case(check_eviction, WAIT_SECONDS + 120)
+run_case(check_eviction, WAIT_SECONDS + 120, host_options=["no_peer_reads"])

@@ -49,4 +49,4 @@ def check_unreadable_page():
     return detail
 
 
-run_case(check_unreadable_page)
+run_case(check_unreadable_page, host_options=["no_peer_reads"])

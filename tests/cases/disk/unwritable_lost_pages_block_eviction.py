@@ -44,4 +44,4 @@ def check_eviction():
     return figure
 
 
-run_case(check_eviction)
+run_case(check_eviction, host_options=["no_peer_reads"])

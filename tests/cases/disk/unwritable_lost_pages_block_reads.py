@@ -43,4 +43,4 @@ def check_reads():
     return f"{figure}, {describe_session(cluster, 's1')} host health={cluster.get_host('host-1').get('health')}"
 
 
-run_case(check_reads)
+run_case(check_reads, host_options=["no_peer_reads"])

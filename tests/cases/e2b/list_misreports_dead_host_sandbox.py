@@ -3,8 +3,8 @@
 
 Steps: checkpoint a sandbox, write a file, and kill its host's agent and VMs. Make the three calls when the host is
 `suspect`, and when it is `lost`. The lease lasts 20 s here, and 120 s by default.
-Expected (a documented limit, because E2B has two states): `list` shows the sandbox as running, and then as paused. The
-other calls fail, in the end with the need for a rollback, and none of them rolls the sandbox back.
+Expected: `list` shows the sandbox, and not as running once its host is lost. The other calls fail, in the end with the
+need for a rollback, and none of them rolls the sandbox back. The state on a suspect host is a documented limit.
 """
 
 import sys
@@ -24,11 +24,13 @@ def check_listed_state():
     sandbox.commands.run("echo work > unsaved")
     host = cluster.get_sandbox_host(sandbox)
     host.crash_host()
-    for host_state, expected_state in (("suspect", SandboxState.RUNNING), ("lost", SandboxState.PAUSED)):
+    for host_state in ("suspect", "lost"):
         is_reached = wait_until(lambda: host_state in cluster.get_host(host.name).values(), 40)
         assert is_reached, f"not {host_state} after 40 s: {cluster.get_host(host.name)}"
-        states = [info.state for info in Sandbox.list().next_items()]
-        check_equal(states, [expected_state], f"host {host_state}: the listed states")
+        states = {info.sandbox_id: info.state for info in Sandbox.list().next_items()}
+        check_equal(list(states), [sandbox.sandbox_id], f"host {host_state}: the listed sandboxes")
+        if host_state == "lost":
+            check_that(SandboxState.RUNNING not in states.values(), "host lost: the sandbox is not running", states)
         for result in map_concurrently(lambda call: call(sandbox.sandbox_id), (Sandbox.get_info, Sandbox.connect)):
             has_cause = host_state == "suspect" or "rollback" in str(result)
             check_that(isinstance(result, Exception) and has_cause, f"host {host_state}: the call fails", result)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """As `proxy_close_loses_command_output`, for a command that was started with `stdin=True`.
 
-Expected (a documented limit): the close counts as a disconnect, so the next stream skips the line that the proxy held.
-A stream with `Sandplane-Replay-Offset: 0` has all three lines.
+Expected: a stream with `Sandplane-Replay-Offset: 0` has all three lines. The close counts as a disconnect, so one
+without it may skip the line that the proxy held, which is a documented limit.
 With --control the proxy holds nothing.
 """
 

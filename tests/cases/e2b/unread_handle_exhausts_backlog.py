@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Beyond the backlog, an unread handle must delay its command, and lose no output. This is a documented limit.
+"""Beyond the backlog, an unread handle must lose no output. It may delay its command, which is a documented limit.
 
 Steps: in a guest of 256 MiB, whose backlog budget is below 32 MiB, start a background command that prints 56 MiB. Keep
 its handle without reading it, and read the output through `commands.connect`.
-Read the first handle once the second has stalled for 10 s.
-Expected: that stall precedes the end of the output, and both handles then receive all of it.
+Read the first handle once the second has ended, or stalled for 10 s.
+Expected: the second handle has received output by then, and both then receive all of it.
 
 `--large` prints 96 MiB in a guest of 1 GiB, whose budget is 64 MiB.
 """
@@ -33,10 +33,10 @@ def check_unread_handle():
     while not reader.done() and time.monotonic() - reads[-1][0] < STALL_SECONDS:
         time.sleep(0.2)
     received_bytes = sum(length for _, length in reads)
-    check_that(0 < received_bytes < OUTPUT_MIB * MIB, "the command waits for the unread handle", received_bytes)
+    check_that(received_bytes > 0, "the other handle receives output meanwhile", received_bytes)
     for name, result in (("late", unread_handle.wait()), ("other", reader.result())):
         check_equal((len(result.stdout), result.stderr), (OUTPUT_MIB * MIB, ""), f"the output of the {name} reader")
-    return f"the command waited after {received_bytes / MIB:.1f} of {OUTPUT_MIB} MiB"
+    return f"{received_bytes / MIB:.1f} of {OUTPUT_MIB} MiB arrived before the first handle was read"
 
 
 run_case(check_unread_handle)

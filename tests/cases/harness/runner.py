@@ -19,6 +19,7 @@ GUEST_DIRECTORY = Path(os.environ.get("SANDPLANE_GUEST", "target/guest-cache")).
 PASS, FAULT, ERROR = 0, 1, 2
 
 _check_results = []
+host_variable_names = []
 
 
 def check_that(condition, description, actual=""):
@@ -81,12 +82,15 @@ def print_log_tails(directory):
             print(f"{path.name}: {line[:300]}")
 
 
-def run_case(case_function, timeout=180):
+def run_case(case_function, timeout=180, host_options=()):
     """Run case_function, kill its processes, remove its files, print the figure that it returns, and exit.
 
     The exit code is 1 if a check failed, otherwise 2 after an exception or timeout seconds, otherwise 0.
     Use `assert` for a precondition, and check_that or check_equal for the behavior under test.
+    host_options names the switches of every host, such as "evict_on_drain" for a case about a drain's evictions, or
+    "no_peer_reads" for one whose resume must read the store. An earlier release ignores them.
     """
+    host_variable_names.extend(f"SANDPLANE_{option.upper()}" for option in host_options)
     become_subreaper()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     signal.signal(signal.SIGHUP, signal.default_int_handler)

@@ -9,6 +9,7 @@ from .runner import BINARY
 
 CORE_COUNT = 4
 BUSY_LOOP_COUNT = 16
+NICENESS = 14
 CHAOS_ARGUMENTS = ["--seed", "814", "--faults", "kill_coordinator,kill_store,kill_vm", "--duration", "3m", "--json"]
 
 
@@ -16,7 +17,7 @@ class StartupError(Exception):
     """`chaos` failed before its first round. The message is its standard error."""
 
 
-def run_starved_chaos(core_group):
+def run_starved_chaos(core_group: int, niceness: int = NICENESS) -> dict:
     """Return the report of one run. core_group selects the cores: 0 is the last four, and 1 the four before them."""
     cores = sorted(os.sched_getaffinity(0), reverse=True)
     cores = cores[core_group * CORE_COUNT :][:CORE_COUNT] or cores[:CORE_COUNT]
@@ -25,7 +26,7 @@ def run_starved_chaos(core_group):
     loop_argv = [*taskset_argv, "bash", "-c", f"while kill -0 {os.getpid()}; do :; done"]
     loops = [subprocess.Popen(loop_argv) for _ in range(0 if IS_CONTROL else BUSY_LOOP_COUNT)]
     result = subprocess.run(
-        [*taskset_argv, "nice", "-n", "14", BINARY, "chaos", *CHAOS_ARGUMENTS], capture_output=True, text=True
+        [*taskset_argv, "nice", "-n", str(niceness), BINARY, "chaos", *CHAOS_ARGUMENTS], capture_output=True, text=True
     )
     for loop in loops:
         loop.kill()

@@ -41,3 +41,7 @@ def check_fleet(cluster, stage):
     for name, result in (("verify", cluster.verify_fleet()), ("status", cluster.run_cli("fleet", "status"))):
         if not check_equal(result.returncode, 0, f"{stage}: exit code of fleet {name}"):
             print(result.stdout, result.stderr)
+
+
+def list_vm_pids(cluster) -> set[int]:
+    return {pid for host in cluster.hosts.values() for pid in host.list_vms()}

@@ -69,4 +69,4 @@ def check_return_during_drain():
     return f"longest gap between answers: {gap_seconds:.1f} s; {lost_count} of {len(indexes)} writes lost"
 
 
-run_case(check_return_during_drain)
+run_case(check_return_during_drain, host_options=["evict_on_drain"])

@@ -35,4 +35,4 @@ def check_resume_latency():
     return f"slowest of 9 resumes: {slowest_seconds:.2f} s; {failure_count} failed or timed out"
 
 
-run_case(check_resume_latency)
+run_case(check_resume_latency, host_options=["no_peer_reads"])

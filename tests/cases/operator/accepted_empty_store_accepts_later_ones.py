@@ -51,4 +51,4 @@ def check_unmounted_volume():
     return f"the resume gave {response.status}; dead_reason={cluster.get_session('work').get('dead_reason')}"
 
 
-run_case(check_unmounted_volume, 240)
+run_case(check_unmounted_volume, 240, host_options=["no_peer_reads"])

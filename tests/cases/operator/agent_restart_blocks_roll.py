@@ -34,8 +34,11 @@ def check_roll():
     result = subprocess.run(argv, capture_output=True, text=True, timeout=60)
     cluster.store.process.send_signal(signal.SIGCONT)
     host.store_proxy.is_blocked = False
-    expected_error = "the roll stopped" if "--whole-store" in sys.argv else "the drain took over"
+    expected_error = "the outcome is unknown" if "--whole-store" in sys.argv else "the drain took over"
     assert expected_error in result.stderr, f"the first roll: {result.stderr}"
+    step = json.loads(state_path.read_text())["hosts"][host.name]["step"]
+    assert step == "drain", f"the first roll stopped at step={step}"
+    assert cluster.get_host(host.name)["state"] in ("draining", "drained"), "the drain request had no effect"
     if "--control" not in sys.argv:
         host.stop_process(signal.SIGTERM)
         host.start_process()

@@ -50,4 +50,4 @@ def check_drain_figures():
     )
 
 
-run_case(check_drain_figures)
+run_case(check_drain_figures, host_options=["evict_on_drain"])

@@ -53,4 +53,4 @@ def check_restore():
     )
 
 
-run_case(check_restore)
+run_case(check_restore, host_options=["no_peer_reads"])

@@ -34,4 +34,4 @@ def check_status():
     return f"fleet status exits with {status.returncode}; host-1 is {health}; s1 is {state}"
 
 
-run_case(check_status)
+run_case(check_status, host_options=["evict_on_drain"])

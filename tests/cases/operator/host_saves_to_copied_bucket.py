@@ -41,4 +41,4 @@ def check_eviction():
     return f"the resume gave {response.status}, dead_reason={cluster.get_session('work').get('dead_reason')}"
 
 
-run_case(check_eviction)
+run_case(check_eviction, host_options=["no_peer_reads"])

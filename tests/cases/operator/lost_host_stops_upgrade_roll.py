@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import SHORT_LEASE_FLAGS, Cluster, check_equal, run_case, wait_until
 from harness.operator_support import IS_CONTROL, install_binary
 from harness.runner import BINARY
-from harness.upgrade_support import replace_nodes, roll_fleet, stage_binary
+from harness.upgrade_support import list_vm_pids, replace_nodes, roll_fleet, stage_binary
 
 
 def check_roll():
@@ -29,8 +29,10 @@ def check_roll():
         cluster.create_session(f"s{index}", b"data")
     stage_binary(cluster)
     replace_nodes(cluster, [node for node in cluster.nodes[1:] if node.is_running()])
+    adopted_pids = list_vm_pids(cluster)
+    assert len(adopted_pids) == 4, f"the VM processes before the roll: {adopted_pids}"
     roll_fleet(cluster, lost_host=None if IS_CONTROL else "host-1")
-    vm_count = sum(cluster.get_host(name)["vm_count"] for name in cluster.hosts)
+    vm_count = len(list_vm_pids(cluster) & adopted_pids)
     check_equal(vm_count, 0, "the number of adopted VMs after step 4")
     return f"{vm_count} of 4 adopted VMs are left"
 

@@ -64,4 +64,4 @@ def check_move():
     return f"the resume gave {response.status}; dead_reason={cluster.get_session('work').get('dead_reason')}"
 
 
-run_case(check_move)
+run_case(check_move, host_options=["no_peer_reads"])

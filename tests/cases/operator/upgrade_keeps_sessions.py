@@ -22,7 +22,7 @@ from harness.operator_support import IS_CONTROL, install_binary
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 from harness.runner import BINARY
-from harness.upgrade_support import check_fleet, replace_nodes, roll_fleet, stage_binary
+from harness.upgrade_support import check_fleet, list_vm_pids, replace_nodes, roll_fleet, stage_binary
 
 TIMEOUT_FLAGS = "--suspect-timeout 5s --lease-duration 12s --host-lost-timeout 30s --idle-timeout 1h"
 DEVICES, DEVICE_BYTES = ("memory", "disk"), 4 * MIB
@@ -197,8 +197,9 @@ def check_upgrade():
     check_equal(cluster.accept_rollback("exited-saved").status, 200, "its rollback")
     check_equal(cluster.send_command("corrupt", "resume", {}).status, 200, "the resume of the repaired snapshot")
     model.check_sessions("step 3")
+    former_pids = list_vm_pids(cluster)
     roll_fleet(cluster)
-    check_equal([pid for host in cluster.hosts.values() for pid in host.list_vms()], [], "VMs after step 4")
+    check_equal(list_vm_pids(cluster) & former_pids, set(), "the former VM processes after step 4")
     check_that(cluster.is_host_drained("host-6"), "the drained host stays drained")
     model.build_template("present")
     for template in (None, "released", "present"):

@@ -51,4 +51,4 @@ def check_full_disk_drain():
     return f"{'drained' if is_drained else 'not drained'} after {elapsed:.1f} s"
 
 
-run_case(check_full_disk_drain)
+run_case(check_full_disk_drain, host_options=["evict_on_drain"])

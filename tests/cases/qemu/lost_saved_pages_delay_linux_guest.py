@@ -62,4 +62,4 @@ def check_linux_guest():
     return figure
 
 
-run_case(check_linux_guest, 420)
+run_case(check_linux_guest, 420, host_options=["no_peer_reads"])

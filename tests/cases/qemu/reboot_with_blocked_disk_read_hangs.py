@@ -6,7 +6,7 @@ other host. Read the file in the background, which blocks on the corrupt disk pa
 the guest. Read the other file for up to 45 s, then evict and wait for 45 s. No memory page is damaged.
 Expected (sandboxes.md: a guest "boots again from its disk", "A blocked disk request delays a stop by 1 s"): the guest
 answers again, and the session becomes idle or dead.
-Options: --control does not reboot.
+Options: --control does not reboot. With --pins the hosts have the default settings, and the first one loses its disk.
 """
 
 import os
@@ -18,6 +18,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from e2b import Sandbox
 from harness import MIB, QemuCluster, capture_result, check_equal, check_that, get_stdout, run_case
+from harness.data_support import HAS_PINS
 from harness.qemu_support import NO_CHECKPOINT_FLAGS
 
 TIMEOUT = 45
@@ -41,12 +42,17 @@ def flip_stored_bit(cluster, pattern):
 
 
 def check_reboot_with_blocked_read():
-    cluster = QemuCluster(host_flags=f"{NO_CHECKPOINT_FLAGS} --no-peer-reads --read-back")
+    cluster = QemuCluster(host_flags=NO_CHECKPOINT_FLAGS + ("" if HAS_PINS else " --no-peer-reads --read-back"))
     sandbox = Sandbox.create(timeout=600)
     session_id = sandbox.sandbox_id
     sandbox.commands.run(WRITE_COMMAND, user="root")
-    other_host = cluster.get_other_host(cluster.get_sandbox_host(sandbox).name)
+    first_host = cluster.get_sandbox_host(sandbox)
+    other_host = cluster.get_other_host(first_host.name)
     cluster.evict_session(session_id)
+    if HAS_PINS:
+        first_host.crash_host()
+        first_host.erase_data()
+        first_host.start_process()
     assert flip_stored_bit(cluster, PATTERN) == 1, "the pattern is not in exactly one object"
     cluster.resume_session(session_id, host=other_host)
     sandbox.commands.run("setsid cat /data >/dev/null 2>&1 &", user="root")

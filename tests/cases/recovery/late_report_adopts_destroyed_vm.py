@@ -63,4 +63,4 @@ def check_late_report():
     return f"{state}; resume {resume.status}; read {response.status}; the drain exited with {drain.returncode}"
 
 
-run_case(check_late_report, timeout=240)
+run_case(check_late_report, timeout=240, host_options=["evict_on_drain", "no_peer_reads"])

@@ -7,6 +7,7 @@ accept the rollback, which continues on the same VM. Write again, and evict. Dur
 and VMs, as a power loss does, and restart the agent.
 Expected: the session has `rollback_required`, or a resume returns the last write.
 Options: --control takes the backup after the two evictions, so that the restore does not lower their count.
+With --pins the host has the default settings. It loses its cache before each eviction, which then reads the store.
 """
 
 import os
@@ -15,6 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, SHORT_LEASE_FLAGS, Cluster, check_that, run_case, wait_until
+from harness.data_support import HAS_PINS, READ_BACK_FLAGS, restart_agent
 from harness.recovery_support import HostSupervisor, restore_backup, write_backup
 
 IS_CONTROL = "--control" in sys.argv
@@ -25,13 +27,18 @@ def get_snapshot_id(cluster):
 
 
 def check_reused_eviction_number():
-    cluster = Cluster(1, SHORT_LEASE_FLAGS, "--read-back")
+    cluster = Cluster(1, SHORT_LEASE_FLAGS, READ_BACK_FLAGS)
     supervisor, host = HostSupervisor(cluster), cluster.hosts["host-1"]
     session = cluster.create_session("s", os.urandom(16 * MIB), memory_bytes=MIB, disk_bytes=64 * MIB)
     cluster.checkpoint_session("s")
     backup_path = write_backup(cluster)
     cluster.set_store_profile(download_bandwidth="2MB")  # The read-back of an eviction takes 8 s.
     for index in (1, 2):
+        if HAS_PINS:
+            supervisor.excluded.add(host.name)
+            restart_agent(host, erases_cache=True)
+            supervisor.excluded.clear()
+            session = cluster.resume_session("s")
         cluster.write_disk(session, f"before eviction {index}".encode())
         previous_id = get_snapshot_id(cluster)
         cluster.send_command("s", "evict")

@@ -48,4 +48,4 @@ def check_shutdown():
     return f"the agent exited with {exit_code} after {duration:.1f} s and left {vm_count} VMs; the session has {data}"
 
 
-run_case(check_shutdown)
+run_case(check_shutdown, host_options=["evict_on_drain", "no_peer_reads"])

@@ -61,4 +61,4 @@ def check_unlisted_manifest():
     return f"read {response.body[:3]!r}; the checkpoint's data is stored: {is_stored(cluster, data)}"
 
 
-run_case(check_unlisted_manifest)
+run_case(check_unlisted_manifest, host_options=["no_peer_reads"])

@@ -43,4 +43,4 @@ def check_interrupted_uploads():
     return "; ".join(figures)
 
 
-run_case(check_interrupted_uploads)
+run_case(check_interrupted_uploads, host_options=["evict_on_drain"])

@@ -31,6 +31,7 @@ async fn background_checkpoint_saves_the_writes_of_a_vm_that_crashes() {
 #[tokio::test]
 async fn drained_vm_serves_during_its_precopy_and_keeps_those_writes() {
     let cluster = TestCluster::start_with(|options| {
+        options.host_settings.extend(toml::toml! { evict_on_drain = true });
         options.set_checkpoint_policy(CheckpointPolicy {
             precopy_rounds: 2,
             precopy_min_bytes: 1,

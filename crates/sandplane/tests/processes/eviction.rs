@@ -146,7 +146,10 @@ async fn every_action_with_an_old_epoch_is_rejected() {
 
 #[tokio::test]
 async fn drain_saves_and_destroys_every_vm_of_a_host() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::start_with(|options| {
+        options.host_settings.extend(toml::toml! { evict_on_drain = true });
+    })
+    .await;
     let client = &cluster.client;
     let [drained_id, other_id] = ["host-1", "host-2"].map(|id| id.parse().unwrap());
     let other = client.get_host(&other_id).await.unwrap();

@@ -12,10 +12,7 @@ const MAX_ATTEMPT_COUNT: usize = 10;
 
 #[tokio::test]
 async fn sandbox_keeps_every_write_through_a_migration_and_a_drain() {
-    let cluster = TestCluster::start_with(|options| {
-        options.host_settings.extend(toml::toml! { evict_on_drain = false });
-    })
-    .await;
+    let cluster = TestCluster::start().await;
     let mut sandbox = Sandbox::create(&cluster.client, "s").await;
     sandbox.checkpoint().await;
     sandbox.write(Device::Disk, 4 * MIB + 5, 3 * MIB).await;

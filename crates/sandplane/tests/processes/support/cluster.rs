@@ -61,10 +61,6 @@ impl TestCluster {
         let mut options =
             ClusterOptions { host_count: 2, ..ClusterOptions::new(PROGRAM, directory.path()) };
         configure(&mut options);
-        // Most tests with a drain test its evictions. An earlier release lacks the setting.
-        if options.program == Path::new(PROGRAM) {
-            options.host_settings.entry("evict_on_drain").or_insert(true.into());
-        }
         let cluster = LocalCluster::start(&options).await.unwrap();
         let config = create_client_config(&cluster);
         Self { client: Client::new(create_runtime(), config).unwrap(), cluster, directory }
