@@ -62,6 +62,11 @@ impl Monitor {
             }
             _ => None,
         };
+        // The threshold is the configured one, whatever the command and the assignment say.
+        let early_idle_time = match &command {
+            Command::Placement(PlacementCommand::EvictEarly { .. }) => self.pressure_idle_time,
+            _ => None,
+        };
         let is_late_search =
             matches!(command, Command::Recovery(RecoveryCommand::RecordLateSearch { .. }));
         let is_lease_command = matches!(
@@ -69,6 +74,10 @@ impl Monitor {
             Command::Host(HostCommand::DegradeLease { .. })
                 | Command::Host(HostCommand::ConfirmLost(..))
         );
+        let confirmed_host = match &command {
+            Command::Host(HostCommand::ConfirmLost(host, ..)) => Some(host.clone()),
+            _ => None,
+        };
         let (host_command, rewrites) = (HostChange::new(&command), list_rewrites(&command));
         let entry_parent = get_entry_parent(&command);
         let (outcome, effect) = committed.apply(term, index, command);
@@ -143,6 +152,11 @@ impl Monitor {
             let load_truth = || self.load_initial_truth(preloaded, cluster, change.previous);
             let truth = sessions.entry(id.clone()).or_insert_with(load_truth);
             catalog.observe_session(truth, record);
+            if let Some(host) = &confirmed_host {
+                for vm in truth.vms.values_mut().filter(|vm| vm.has_crashed) {
+                    vm.is_confirmed_lost |= host.as_str() == format!("host-{}", vm.host);
+                }
+            }
             if let Some(previous) = change.previous {
                 self.report_result(Some(id), truth.observe_acceptance(committed, previous, record));
             }
@@ -179,7 +193,12 @@ impl Monitor {
                 self.check_rollback_target((cluster, damage), truth, records),
                 self.check_migration((cluster, damage), truth, records),
                 change.check_activation(truth),
-                change.check_idle_eviction(truth, self.world.now(), self.idle_timeout),
+                change.check_idle_eviction(
+                    truth,
+                    self.world.now(),
+                    self.idle_timeout,
+                    early_idle_time,
+                ),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
                 check_clean_idle(truth, record),
                 check_running_vms(truth, Some(record)),
@@ -256,7 +275,9 @@ impl Monitor {
         let confirmed_id = record.get_archived_snapshot().map(|saved| saved.id);
         truth.earlier_saves.extend(truth.saved.take());
         truth.earlier_saves.retain(|saved| Some(saved.id) >= confirmed_id);
-        truth.saved = Some(VerifiedSnapshot { id: *id, contents, keys: Arc::new(keys) });
+        let keys = Arc::new(keys);
+        truth.vms.values_mut().for_each(|vm| vm.saved_keys.push(keys.clone()));
+        truth.saved = Some(VerifiedSnapshot { id: *id, contents, keys });
         if let Some(vm) = truth.vms.get(&id.vm) {
             self.fire_trigger(Trigger::Record, vm.host);
         }
@@ -403,11 +424,13 @@ impl Change<'_> {
 
     /// Notes a resume as activity, and checks that an eviction for idleness does not complete
     /// shortly after activity. An agent that restarts has forgotten the earlier activity.
+    /// `early_idle_time` replaces the idle timeout if the command starts an early eviction.
     fn check_idle_eviction(
         &self,
         truth: &mut SessionTruth,
         now: Duration,
         default_idle_timeout: Duration,
+        early_idle_time: Option<Duration>,
     ) -> Result<(), Finding> {
         let Some(vm) = truth.activated_id.and_then(|id| truth.vms.get_mut(&id)) else {
             return Ok(());
@@ -422,7 +445,7 @@ impl Change<'_> {
         else {
             return Ok(());
         };
-        vm.min_idle_timeout = after.early_idle_time.unwrap_or(Duration::MAX).min(idle_timeout);
+        vm.min_idle_timeout = early_idle_time.unwrap_or(Duration::MAX).min(idle_timeout);
         let is_timeout_update = self.previous.map(Session::idle_timeout_generation)
             != Some(self.record.idle_timeout_generation());
         if after.resume_index > before.resume_index && (is_active || !is_timeout_update) {

@@ -92,6 +92,8 @@ pub(crate) struct Monitor {
     host_disks: Vec<sandplane_runtime_sim::SimDisk>,
     page_bytes: u32,
     idle_timeout: Duration,
+    /// `None` if early evictions are disabled.
+    pressure_idle_time: Option<Duration>,
     has_bounded_drift: bool,
     has_faults: AtomicBool,
     has_violation: AtomicBool,
@@ -197,6 +199,7 @@ impl Monitor {
                 host_disks: vm_processes.iter().map(|process| process.machine().disk()).collect(),
                 page_bytes: config.page_bytes,
                 idle_timeout: config.timeouts.idle_timeout,
+                pressure_idle_time: Some(config.pressure_idle_time).filter(|time| !time.is_zero()),
                 has_bounded_drift: config.has_bounded_drift(),
                 has_faults: AtomicBool::new(false),
                 has_violation: AtomicBool::new(false),

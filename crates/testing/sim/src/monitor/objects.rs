@@ -40,12 +40,12 @@ impl Monitor {
             state.damage.set_damage(key, None, self.world.now());
         }
         let mut truth = session.and_then(|id| state.sessions.get_mut(id));
-        // A PUT for a capture that was already saved is a repair from a cache, and no VM's upload.
+        // A PUT of an object that a saved snapshot has needed is a repair from a cache, and no VM's upload.
         let put = (machine.name().to_owned(), key.to_owned());
         let is_saved = || {
-            let saves =
-                truth.iter().flat_map(|truth| truth.saved.iter().chain(&truth.earlier_saves));
-            truth.is_some() && parse_writer(key) <= saves.map(|saved| saved.id).max()
+            let writer =
+                truth.as_ref().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get(id));
+            writer.is_some_and(|vm| vm.saved_keys.iter().any(|keys| keys.contains(key)))
         };
         match (event, state.repair_puts.iter().position(|repair| *repair == put)) {
             (StoreEvent::PutStarted, _) if is_saved() => return state.repair_puts.push(put),

@@ -122,6 +122,20 @@ impl Monitor {
             "VM {activated_id:?} continues without consent, although VM {:?} has run",
             truth.last_run_id
         );
+        let is_unactivated = |id| truth.vms.get(&id).is_some_and(|vm| !vm.was_activated);
+        let has_unsaved_writes = |id| {
+            let process = truth.vms.get(&id).and_then(|vm| vm.process.as_ref());
+            process.is_some_and(|it| Some(Contents::read(it)) != truth.get_saved_contents())
+        };
+        require!(
+            !(activated_id > truth.last_run_id
+                && activated_id.is_some_and(is_unactivated)
+                && truth.last_run_id.is_some_and(has_unsaved_writes)),
+            P5,
+            "unactivated_vm_recovered",
+            "VM {activated_id:?} was never activated, but replaces VM {:?}, which has unsaved writes",
+            truth.last_run_id
+        );
         // A VM that ends before it runs also explains a required rollback.
         let crashed_vm = truth.vms.values().rfind(|vm| vm.was_activated && vm.has_crashed);
         let crashed_id = crashed_vm

@@ -56,6 +56,8 @@ pub(crate) struct VmTruth {
     pub(crate) process: Option<Arc<SimVm>>,
     /// Whether its process ended without a destroy.
     pub(crate) has_crashed: bool,
+    /// Whether it had crashed when an operator confirmed the loss of its host.
+    pub(crate) is_confirmed_lost: bool,
     /// Whether a lost disk has made it impossible to find.
     pub(crate) is_hidden: bool,
     /// The snapshot that it was restored from: `Some(None)` for a template or zeros.
@@ -70,6 +72,8 @@ pub(crate) struct VmTruth {
     pub(crate) answered_sequence: u64,
     /// True time of its latest guest request or resume, and the incarnation that it then followed.
     pub(crate) last_use: Option<(Duration, Incarnation)>,
+    /// The objects of each snapshot that its session has saved since the VM's creation.
+    pub(crate) saved_keys: Vec<Arc<BTreeSet<String>>>,
     /// Number of PUTs of its snapshots that are in flight.
     pub(crate) put_count: u64,
     /// Number of PUTs of its snapshots that have succeeded or failed.
