@@ -15,7 +15,7 @@ use sandplane_protocol::resume_fence::{
     EVICTION_COUNT_HEADER, LOSS_EPOCH_HEADER, REQUEST_ID_HEADER, parse_eviction_count,
     parse_loss_epoch,
 };
-use sandplane_testpoint::{publish_event, record_coverage};
+use sandplane_testpoint::{is_bug_planted, publish_event, record_coverage};
 
 use crate::exchange::{
     AttemptError, Request, Response, check_api_error, decode_json, require_success,
@@ -29,6 +29,13 @@ const MAX_EXCHANGE_COUNT: usize = 8;
 /// A test event: the call with this id has returned an active session.
 pub struct CompletedResume(pub CallId);
 
+/// The highest values that any attempt of one call has received.
+#[derive(Default)]
+struct CallFence {
+    eviction_count: AtomicU64,
+    loss_epoch: AtomicU64,
+}
+
 impl Client {
     /// Makes a session active and returns it with its binding. Once the call has succeeded, none of
     /// its attempts can undo a later eviction.
@@ -41,18 +48,18 @@ impl Client {
         let mut request =
             Request::new(Method::POST, format!("/v1/sessions/{id}/resume")).with_json(request);
         request.headers.insert(REQUEST_ID_HEADER, request_id.0.into());
-        let eviction_count = AtomicU64::new(0);
-        let send_attempt = |url, timeout| self.send_resume(&request, &eviction_count, url, timeout);
+        let fence = CallFence::default();
+        let send_attempt = |url, timeout| self.send_resume(&request, &fence, url, timeout);
         let response = self.run_attempts(&request.method, Latency::Restore, send_attempt).await?;
         publish_event(|| CompletedResume(request_id));
         decode_json(response).inspect(|session| self.watched_sessions.record_session(session))
     }
 
-    /// Sends one attempt. `eviction_count` is the highest that any attempt of the call has received.
+    /// Sends one attempt.
     async fn send_resume(
         &self,
         request: &Request,
-        eviction_count: &AtomicU64,
+        CallFence { eviction_count, loss_epoch }: &CallFence,
         url: &str,
         timeout: Duration,
     ) -> Result<Response, AttemptError> {
@@ -64,6 +71,7 @@ impl Client {
             let response =
                 request.exchange(runtime, url, token, timeout, std::future::pending()).await?;
             if let Ok(Some(epoch)) = parse_loss_epoch(response.headers()) {
+                loss_epoch.fetch_max(epoch.0, Ordering::Relaxed);
                 request.headers.insert(LOSS_EPOCH_HEADER, epoch.0.into());
                 continue;
             }
@@ -73,14 +81,24 @@ impl Client {
             let highest_count = eviction_count.fetch_max(count.0, Ordering::Relaxed);
             if !response.status().is_success() {
                 record_coverage("resume_repeated_with_eviction_count");
-            } else if count.0 >= highest_count {
+            } else if count.0 >= highest_count
+                && !precedes_loss(&response, loss_epoch.load(Ordering::Relaxed))
+            {
                 return Ok(response);
             } else {
-                // The binding is outdated, and another attempt may still undo its eviction.
+                // The binding is outdated, and another attempt may still undo its eviction or accept its loss.
                 break;
             }
         }
         let message = "the session was evicted again, or lost another VM, during the resume";
         Err(Cause::Api(ErrorCode::Unavailable.with_message(message)).into())
     }
+}
+
+/// Returns whether the session in `response` has an epoch below `loss_epoch`, which is 0 if no loss is known.
+fn precedes_loss(response: &Response, loss_epoch: u64) -> bool {
+    loss_epoch > 0
+        && serde_json::from_slice::<Session>(response.body())
+            .is_ok_and(|session| session.epoch.0 < loss_epoch)
+        && !is_bug_planted("r7_client_returns_lost_binding")
 }

@@ -88,7 +88,12 @@ async fn wait_for_successor(
     former: TimelineId,
     open: impl Future<Output = Result<(), BindingError>>,
 ) -> Result<(), BindingError> {
-    open.await?;
+    // A duplicate can find the bucket changed by the timeline that another request has opened meanwhile.
+    if let Err(error) = open.await
+        && !node.read(|state| state.is_timeline_replaced(former))
+    {
+        return Err(error);
+    }
     if node.read(ClusterState::get_archived_timeline).is_some() {
         node.archive.wait_for_end(|end| end.position.timeline > former).await;
     }

@@ -9,7 +9,7 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use super::{Action, HostView, Process, RunState, VmMachine};
-use crate::{Epoch, Intent, SessionId, VmContents, VmId};
+use crate::{Epoch, Intent, SessionId, VmId};
 
 /// A retired VM that has waited this long is frozen. A shorter wait ends sooner than a freeze might.
 const RETIRED_FREEZE_DELAY: Duration = Duration::from_secs(5);
@@ -26,7 +26,8 @@ pub struct VmEvidence {
     /// The epoch of its latest assignment.
     #[tag(3)]
     pub epoch: Option<Epoch>,
-    /// `false` only if the agent knows that the VM has never run, and is not about to.
+    /// Whether this agent has run the VM, or is about to. A witness's registration is archived, and so is
+    /// each activation under an earlier agent: an inherited VM that the archive has not activated never ran.
     #[tag(4)]
     pub may_have_run: bool,
     /// Whether its process has verifiably ended.
@@ -44,17 +45,14 @@ impl VmMachine {
         let has_final_snapshot =
             self.last_stored.as_ref().is_some_and(|upload| upload.is_latest_state);
         let is_activated = !matches!(self.intent(), None | Some(Intent::Restore | Intent::Retire));
-        let is_inherited = self.was_listed
-            || self
-                .assignment()
-                .is_some_and(|assignment| assignment.incarnation != host.incarnation);
+        let is_inherited = self.was_listed && is_bug_planted("r34_recovery_adopts_inherited_vm");
         (!self.is_destroyed()).then(|| VmEvidence {
             session: self.key.session.clone(),
             vm: self.key.vm,
             epoch: self.assignment().map(|assignment| assignment.epoch),
             may_have_run: self.was_started
                 || (is_activated && !self.is_awaiting_archive(host))
-                || (is_inherited && self.found_contents != VmContents::Disposable),
+                || is_inherited,
             has_exited: self.has_exited(),
             is_current: is_activated
                 && self

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_archive::Archive;
 use sandplane_lifecycle::{ArchivePosition, TimelineId};
+use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::{Cluster, ClusterConfig, Node};
 use sandplane_throttle::Latency;
 
@@ -65,6 +66,41 @@ fn follower_archives_while_the_leader_cannot_reach_the_store() {
         };
         assert_result(None, has_archived, true);
     }
+}
+
+#[test]
+fn writer_with_an_outdated_end_skips_the_segments_of_its_predecessor() {
+    let has_caught_up = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.world().sleep(SECOND).await;
+        let leader = cluster.resolve_node(Node::Leader);
+        let follower = cluster.list_replicas().find(|&node| node != leader).unwrap();
+        let allow_writer = |writer| {
+            for node in cluster.list_replicas() {
+                cluster.store().set_blocked(cluster.get_machine(node), node != writer);
+            }
+        };
+        allow_writer(leader);
+        cluster.world().network().set_filter(|message| {
+            message.path.ends_with("/archive-end").then_some(MessageAction::Drop)
+        });
+        for _ in 0..100 {
+            commit_command(script).await;
+        }
+        let get_position = |node| cluster.get_coordinator(node).unwrap().get_archive_position();
+        assert!(
+            get_position(follower).unwrap().sequence + 100
+                <= get_position(leader).unwrap().sequence
+        );
+        script.set_get_latency(SECOND / 2);
+        allow_writer(follower);
+        commit_command(script).await;
+        cluster.world().sleep(45 * SECOND).await;
+        get_position(follower) > get_position(leader)
+    };
+    assert_result(None, has_caught_up, true);
+    assert_result(Some("r29_writer_reads_each_segment"), has_caught_up, false);
 }
 
 #[test]

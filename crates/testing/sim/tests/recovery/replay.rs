@@ -10,6 +10,7 @@ use sandplane_lifecycle::{
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::Node;
 use sandplane_sim::host_messages::decode_reports;
+use sandplane_vm_sim::Faults;
 
 use crate::support::Value::{AfterConsent, Current};
 use crate::support::{Script, assert_result};
@@ -526,6 +527,40 @@ async fn migrate_in_tail(script: &Script, is_completed: bool) {
     }
     lose_replicas(script).await;
     network.set_filter(|_| None);
+}
+
+#[test]
+fn destination_whose_agent_has_restarted_does_not_replace_its_source() {
+    let read_value = async |script: &Script| {
+        let (cluster, destination) = (&script.cluster, Node::Host(2));
+        script.create_idle_session(1).await;
+        let epoch = script.resume_on_host(1).await.unwrap().epoch;
+        script.write_value(2).await;
+        script.set_archive_stalled(true).await;
+        let request = sandplane_protocol::api::MigrateSession { epoch, host: None };
+        let migration = script.client.migrate_session(&script.id, &request);
+        cluster.client_runtime().timeout(Duration::from_millis(500), migration).await.unwrap_err();
+        restart_node(script, destination);
+        cluster.world().sleep(Duration::from_secs(1)).await;
+        // The abort is archived, but the new agent cannot destroy the retired VM.
+        cluster.get_vms(2).set_faults(Faults {
+            stall_probability: 1.0,
+            max_stall: Duration::from_secs(600),
+            ..Faults::default()
+        });
+        script.set_archive_stalled(false).await;
+        cluster.world().sleep(Duration::from_secs(2)).await;
+        lose_replicas(script).await;
+        assert_eq!(cluster.get_vms(2).get_vms().len(), 1);
+        script.restore_backup(create_backup(script)).await;
+        cluster.world().sleep(Duration::from_secs(5)).await;
+        match cluster.get_vms(1).get_vms().is_empty() {
+            true => None,
+            false => Some(script.read_with_consent().await),
+        }
+    };
+    assert_result(None, read_value, Some(Current(2)));
+    assert_result(Some("r34_recovery_adopts_inherited_vm"), read_value, None);
 }
 
 #[test]

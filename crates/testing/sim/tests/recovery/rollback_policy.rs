@@ -150,6 +150,33 @@ fn late_duplicate_of_a_resume_accepts_no_loss() {
 }
 
 #[test]
+fn resume_returns_no_delayed_binding_whose_loss_it_has_read() {
+    let get_rollback_count = async |script: &Script| {
+        let world = script.cluster.world();
+        write_unsaved_value(script).await;
+        // The first reply arrives after the second attempt has read the loss, and before it accepts that.
+        let (mut request_delays, mut response_delays) = ([0, 2].into_iter(), [4].into_iter());
+        world.network().set_filter(move |message| {
+            message.path.ends_with("/resume").then(|| {
+                let seconds: u32 = match message.is_response {
+                    true => response_delays.next().unwrap_or(0),
+                    false => request_delays.next().unwrap_or(6),
+                };
+                MessageAction::Delay(seconds * SECOND)
+            })
+        });
+        let crash = async {
+            world.sleep(SECOND / 4).await;
+            crash_vms(script).await;
+        };
+        let (result, ()) = futures::join!(resume_session(script), crash);
+        result.unwrap().rollback_count
+    };
+    assert_result(None, get_rollback_count, 1);
+    assert_result(Some("r7_client_returns_lost_binding"), get_rollback_count, 0);
+}
+
+#[test]
 fn policy_accepts_no_mark_of_a_recovery() {
     let get_error_code = async |script: &Script| {
         write_unsaved_value(script).await;

@@ -4,7 +4,7 @@ use sandplane_archive::{ArchiveEnd, ArchiveError, NewSegment, SegmentContents, U
 use sandplane_consensus::ReplicaError;
 use sandplane_lifecycle::{ClusterState, LogIndex, TimelineId};
 use sandplane_runtime::StoreError;
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::exchange::announce_end;
 use super::{Archiver, compare_last_commands, get_known_end};
@@ -12,6 +12,8 @@ use crate::archive_progress::ArchiveCondition;
 use crate::log_comparison::ComparisonStage;
 
 const MAX_SEGMENT_BYTES: usize = 1 << 20;
+/// A writer that finds this many successive segments of another one searches for the end instead.
+const MAX_FOREIGN_SEGMENTS: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum WriteError {
@@ -41,6 +43,8 @@ pub(super) enum WriteError {
 pub(super) struct Cursor {
     /// A known end that the store no longer has intact. While it is the latest, only a base can continue.
     invalid_end: Option<ArchiveEnd>,
+    /// Number of successive creates that have found another writer's segment.
+    foreign_segment_count: u32,
 }
 
 /// The result of a create.
@@ -60,7 +64,17 @@ impl Archiver<'_> {
         let known_end = get_known_end(self.cluster, timeline);
         let result = match known_end {
             Some(end) if end.is_sealed() => Ok(()),
-            Some(end) if known_end != cursor.invalid_end => self.append_commands(&end).await,
+            Some(end) if known_end != cursor.invalid_end => {
+                if cursor.foreign_segment_count < MAX_FOREIGN_SEGMENTS
+                    || is_bug_planted("r29_writer_reads_each_segment")
+                {
+                    self.append_commands(&end, cursor).await
+                } else {
+                    record_coverage("archive_writer_skips_to_end");
+                    cursor.foreign_segment_count = 0;
+                    self.resume_archive(timeline, false).await
+                }
+            }
             _ => self.resume_archive(timeline, known_end.is_some()).await,
         };
         if let Err(WriteError::Archive(ArchiveError::Conflict | ArchiveError::BrokenChain { .. })) =
@@ -131,11 +145,17 @@ impl Archiver<'_> {
     }
 
     /// Appends segments until no command waits. The leader creates each while it checks the previous one.
-    async fn append_commands(&self, end: &ArchiveEnd) -> Result<(), WriteError> {
+    async fn append_commands(
+        &self,
+        end: &ArchiveEnd,
+        cursor: &mut Cursor,
+    ) -> Result<(), WriteError> {
         let timeline = end.position.timeline;
         let mut pending = self.create_successor(end).await?;
         while let Some(appended) = pending {
             let end = appended.segment.end;
+            cursor.foreign_segment_count =
+                if appended.is_own { 0 } else { cursor.foreign_segment_count + 1 };
             let continues = appended.is_own && !end.is_sealed() && self.cluster.is_leader();
             let create_next =
                 async { if continues { self.create_successor(&end).await } else { Ok(None) } };

@@ -75,10 +75,15 @@ pub(crate) async fn continue_sealed_timeline(
         return Err(ErrorCode::InvalidState.with_message(message).into());
     }
     let addresses = find_replica_witnesses(node, wait_for_engine(node).await).await?;
-    // On a store that ignores `If-None-Match`, a late PUT can have replaced the seal.
-    get_archived_log(node).await.restore_hidden_commands().await?;
-    let end = find_end_within(node, timeline).await?;
-    if !end.is_some_and(|end| end.is_sealed() && end.position.timeline == timeline) {
+    // On a store that ignores `If-None-Match`, a late PUT can replace the seal, also during the first search.
+    let has_seal = async || {
+        get_archived_log(node).await.restore_hidden_commands().await?;
+        let end = find_end_within(node, timeline).await?;
+        Ok::<_, BindingError>(
+            end.is_some_and(|end| end.is_sealed() && end.position.timeline == timeline),
+        )
+    };
+    if !has_seal().await? && !has_seal().await? {
         return Err(MoveError::SealMissing(timeline).into());
     }
     check_newest_snapshots(node, state, timeline).await?;
