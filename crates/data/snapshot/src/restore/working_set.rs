@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{Either, Shared as SharedFuture, join_all, select};
+use futures::future::{Either, Shared as SharedFuture, join_all, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
@@ -19,6 +19,11 @@ use crate::format::pack::FrameRead;
 use crate::io::{INSTALL_TIMEOUT, IoClass};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
+
+/// Limit on the tasks that install one working set. Small reads, indexes and copies run in those tasks, so
+/// a single one would use one core for a scattered working set.
+const MAX_TASKS: usize = 8;
+const MIN_TASK_BATCHES: usize = 4;
 
 struct RangeFetch {
     key: String,
@@ -139,13 +144,12 @@ impl PageLoader {
     /// Installs `packs`, the result of [`Self::claim_working_set`]. Without a `fetch` they come from the
     /// peer, until one of its reads turns to the store.
     pub(super) async fn load_working_set(
-        &self,
+        self: &Arc<Self>,
         mut packs: Vec<PackPages>,
         fetch: Option<WorkingSetFetch>,
     ) -> Result<(), RestoreError> {
         if let Some(peer) = self.peer.as_ref().filter(|_| fetch.is_none()) {
-            let no_fetch = WorkingSetFetch::default();
-            let load = pin!(self.install_working_set_packs(packs.clone(), &no_fetch));
+            let load = pin!(self.install_working_set_packs(packs.clone(), Arc::default()));
             if let Either::Right((result, _)) =
                 select(pin!(peer.first_fallback.wait_until_set()), load).await
             {
@@ -157,21 +161,48 @@ impl PageLoader {
         }
         let fetch =
             fetch.unwrap_or_else(|| WorkingSetFetch::start(&self.engine, &self.source.snapshot));
-        self.install_working_set_packs(packs, &fetch).await
+        self.install_working_set_packs(packs, fetch.into()).await
     }
 
     async fn install_working_set_packs(
-        &self,
+        self: &Arc<Self>,
         packs: Vec<PackPages>,
-        fetch: &WorkingSetFetch,
+        fetch: Arc<WorkingSetFetch>,
     ) -> Result<(), RestoreError> {
-        let operation = self.create_operation(IoClass::WorkingSet);
         let batch_size = (self.engine.config.urgent_batch_bytes / self.geometry.page_bytes).max(1);
         let split_pack = |pack: PackPages| {
             split_batches(pack.pages.clone(), batch_size)
                 .map(move |pages| PackPages { pages, ..pack.clone() })
         };
         let batches: Vec<_> = packs.into_iter().flat_map(split_pack).collect();
+        let max_requests = self.engine.config.max_requests.max(1) as usize;
+        let task_count = (batches.len().div_ceil(MIN_TASK_BATCHES))
+            .min(self.engine.runtime.get_core_count())
+            .min(max_requests)
+            .clamp(1, MAX_TASKS);
+        let start_task = |index| {
+            let batches: Vec<_> = batches.iter().skip(index).step_by(task_count).cloned().collect();
+            let (loader, fetch) = (self.clone(), fetch.clone());
+            self.engine.runtime.spawn(async move {
+                loader.install_batches(&batches, &fetch, max_requests / task_count).await
+            })
+        };
+        // Downloads arrive more slowly than one task installs them.
+        match task_count > 1 && fetch.ranges.is_empty() {
+            true => drop(try_join_all((0..task_count).map(start_task)).await?),
+            false => self.install_batches(&batches, &fetch, max_requests).await?,
+        }
+        self.working_set_end.set();
+        Ok(())
+    }
+
+    async fn install_batches(
+        &self,
+        batches: &[PackPages],
+        fetch: &WorkingSetFetch,
+        concurrency: usize,
+    ) -> Result<(), RestoreError> {
+        let operation = self.create_operation(IoClass::WorkingSet);
         let load_range = |(pack, read): (_, FrameRead)| {
             let operation = &operation;
             async move {
@@ -185,10 +216,7 @@ impl PageLoader {
                 self.load_range(operation, pack, &read, fetched_data).await
             }
         };
-        let jobs = stream::iter(operation.plan_reads(&batches).map(load_range));
-        let concurrency = self.engine.config.max_requests.max(1) as usize;
-        jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await?;
-        self.working_set_end.set();
-        Ok(())
+        let jobs = stream::iter(operation.plan_reads(batches).map(load_range));
+        jobs.buffer_unordered(concurrency).try_collect::<()>().boxed().await
     }
 }
