@@ -5,26 +5,29 @@
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures::future::{select, select_all};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use sandplane_runtime::CpuWork;
 use sandplane_testpoint::record_coverage;
-use sandplane_vm::PageSets;
+use sandplane_vm::{Device, PageSets};
 
 use super::tiers::Tier;
 use crate::cache::{EvictionSignal, PinState};
-use crate::format::address::split_page_sets;
+use crate::format::address::{get_address, split_page_sets};
 use crate::io::{IoClass, Signal};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::upload::predict_victim_pages;
-use crate::{ObjectCache, PageLoader};
+use crate::{LoadScope, ObjectCache, PageLoader, RestoreError};
 
 /// The deferral ends at this many faults, which have stalled the guest for about 0.1 s. A changing first
 /// answer has fewer, and a guest that scans its data would have thousands more.
 const MAX_DEFERRED_FAULTS: u32 = 256;
+/// Outlasts a first answer from the cache.
+const VICTIM_INSTALL_DELAY: Duration = Duration::from_millis(250);
 
 /// The packs whose install one VM has postponed.
 #[derive(Default)]
@@ -78,27 +81,55 @@ impl PageLoader {
         self.engine.cache.as_ref().is_some_and(|it| it.contains_object(&key, source.pack.length()))
     }
 
-    /// Removes the packs that the cache seems to hold from those of `tiers` that predict nothing.
-    pub(super) fn defer_cached_packs(&self, tiers: &mut [Tier]) {
-        let Some(cache) = self.engine.get_pinning_cache() else { return };
-        // A compaction reads its pages from the VM.
+    /// Removes from `tiers` the cached pages that are unpredicted or belong to the disk, whose faults cost a guest no
+    /// more than a disk read. Defers them, and returns those that a compaction may copy from the VM.
+    pub(super) fn defer_cached_packs(&self, tiers: &mut [Tier]) -> Vec<PackPages> {
+        let Some(cache) = self.engine.get_pinning_cache() else { return Vec::new() };
         let victim_pages = predict_victim_pages(&self.source.own_packs, &self.engine.config);
         let pages = (&self.source.own_pages & &*self.missing_pages.lock()) - &self.claimed_pages;
-        let watch_pack = |pack: &PackPages| {
-            let is_deferred = pack.pages.is_disjoint(&victim_pages) && self.has_cache_file(pack);
-            let pack = is_deferred.then(|| pack.select_pages(&pages))??;
-            let key = self.engine.keys.format_pack_key(&pack.writer, &pack.pack.id);
-            Some((pack, cache.watch_eviction(&key)?))
-        };
-        let mut deferred_packs = Vec::new();
-        for tier in tiers.iter_mut().filter(|tier| tier.class == IoClass::Session) {
-            tier.packs.retain(|pack| watch_pack(pack).map(|it| deferred_packs.push(it)).is_none());
+        let mut disk_pages = pages.clone();
+        disk_pages.remove_range(..get_address(Device::Disk, 0));
+        let (mut deferred_packs, mut victim_packs) = (Vec::new(), Vec::new());
+        for tier in tiers {
+            let pages = if tier.class == IoClass::Session { &pages } else { &disk_pages };
+            tier.packs.retain_mut(|pack| {
+                let key = self.engine.keys.format_pack_key(&pack.writer, &pack.pack.id);
+                if self.has_cache_file(pack)
+                    && let Some(part) = pack.select_pages(pages)
+                    && let Some(signal) = cache.watch_eviction(&key)
+                {
+                    pack.pages -= &part.pages;
+                    if !part.pages.is_disjoint(&victim_pages) {
+                        victim_packs.push(part.clone());
+                    }
+                    deferred_packs.push((part, signal));
+                }
+                !pack.pages.is_empty()
+            });
         }
         *self.deferral.packs.lock() = deferred_packs;
+        victim_packs
+    }
+
+    /// Installs the deferred packs that are incomplete in the cache, and after the first answer `victim_packs`.
+    /// Returns the error of a corrupt range, if there is one.
+    pub(super) async fn load_undeferrable_packs(
+        &self,
+        victim_packs: Vec<PackPages>,
+    ) -> Result<Option<RestoreError>, RestoreError> {
+        let load_packs = async |packs| {
+            self.load_tiers(&[Tier { class: IoClass::Session, packs }], LoadScope::Uncached).await
+        };
+        let corruption = load_packs(self.take_incomplete_packs().await).await?;
+        if victim_packs.is_empty() {
+            return Ok(corruption);
+        }
+        self.engine.runtime.sleep(VICTIM_INSTALL_DELAY).await;
+        Ok(load_packs(victim_packs).await?.or(corruption))
     }
 
     /// Ends the deferral of the packs whose cache file has a hole or damage, and returns them.
-    pub(super) async fn take_incomplete_packs(&self) -> Vec<PackPages> {
+    async fn take_incomplete_packs(&self) -> Vec<PackPages> {
         let Some(cache) = self.engine.get_pinning_cache() else { return Vec::new() };
         let packs: Vec<_> =
             self.deferral.packs.lock().iter().map(|(pack, _)| pack.clone()).collect();

@@ -33,7 +33,7 @@ const MAX_DECODED_READS: u64 = 4;
 /// Which pages [`PageLoader::load_pages`] installs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoadScope {
-    /// Like `Session`, but leaves the unpredicted packs that the cache holds intact. See
+    /// Like `Session`, but leaves what the cache holds intact, except for predicted memory. See
     /// [`PageLoader::wait_for_deferred_pages`].
     Uncached,
     /// The session's own pages, and the template pages that it is predicted to need. The template
@@ -159,8 +159,9 @@ impl PageLoader {
             false => self.engine.io.window.get_round_trip_bytes(),
         };
         let mut tiers = source.list_tiers(round_trip_bytes);
+        let mut victim_packs = Vec::new();
         match scope {
-            LoadScope::Uncached => self.defer_cached_packs(&mut tiers),
+            LoadScope::Uncached => victim_packs = self.defer_cached_packs(&mut tiers),
             LoadScope::Session => {}
             LoadScope::All => {
                 let packs = source.select_template_packs(&source.template_pages);
@@ -169,8 +170,7 @@ impl PageLoader {
         }
         let mut corruption = self.load_tiers(&tiers, scope).await?;
         if scope == LoadScope::Uncached {
-            let tier = Tier { class: IoClass::Session, packs: self.take_incomplete_packs().await };
-            corruption = self.load_tiers(&[tier], scope).await?.or(corruption);
+            corruption = self.load_undeferrable_packs(victim_packs).await?.or(corruption);
         }
         if corruption.is_none() && self.missing_pages.lock().is_disjoint(&source.own_pages) {
             self.deferral.release_packs();

@@ -20,6 +20,8 @@ const MAX_CONCURRENT_FAULTS: usize = 16;
 const MAX_QUEUED_FAULTS: usize = 1024;
 /// A fault gets no read-ahead while this many are in progress.
 const MAX_CONCURRENT_READ_AHEADS: usize = 2;
+/// Only a fault within this distance of its device's previous one gets a read-ahead.
+const MAX_NEARBY_FAULT_PAGES: u32 = 512;
 
 /// A fault, and when the host learned of it.
 #[derive(Clone, Copy)]
@@ -45,6 +47,7 @@ impl Paging {
         let (mut store_queue, mut read_aheads) = (VecDeque::new(), FuturesUnordered::new());
         let (mut loading_faults, mut failed_faults) = (BTreeSet::new(), BTreeSet::new());
         let (mut retry_timer, mut retry_delay) = (Fuse::terminated(), INITIAL_RETRY_DELAY);
+        let mut previous_faults = [None::<u32>; 2];
         let mut next_fault = wait_for_fault(None, None);
         loop {
             if !failed_faults.is_empty() && retry_timer.is_terminated() {
@@ -105,7 +108,11 @@ impl Paging {
                 }
                 Ok(Some(ServedFault::Cache)) => {
                     self.host.record_phase(RestorePhase::CacheFault, started_at);
-                    if read_aheads.len() < MAX_CONCURRENT_READ_AHEADS {
+                    let previous = previous_faults[fault.device as usize].replace(fault.page);
+                    let distance = previous.map(|page| page.abs_diff(fault.page));
+                    if distance.is_some_and(|distance| distance <= MAX_NEARBY_FAULT_PAGES)
+                        && read_aheads.len() < MAX_CONCURRENT_READ_AHEADS
+                    {
                         read_aheads.push(self.read_ahead(fault));
                     }
                 }

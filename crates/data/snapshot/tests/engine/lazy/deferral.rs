@@ -21,8 +21,10 @@ impl LazyFixture {
     ) -> (Arc<ModelPager>, Arc<PageLoader>) {
         let (pager, loader) = self.restore_lazily(engine).await;
         loader.load_pages(LoadScope::Uncached).await.unwrap();
-        let deferred_pages = Vec::from_iter(&loader.get_deferred_pages()[0]);
-        assert_eq!(pager.check_contents(&self.session)[0], deferred_pages);
+        let [deferred_pages, _] = loader.get_deferred_pages();
+        assert!(
+            pager.check_contents(&self.session)[0].iter().all(|it| deferred_pages.contains(*it))
+        );
         (pager, loader)
     }
 }
@@ -41,6 +43,23 @@ fn cached_packs_wait_for_the_delay_and_need_no_store() {
         loader.load_pages(LoadScope::Session).await.unwrap();
         assert!(pager.check_contents(&host.session)[0].is_empty());
         assert!(!loader.wait_for_deferred_pages().await);
+    });
+}
+
+#[test]
+fn predicted_memory_is_installed_and_predicted_disk_pages_are_deferred() {
+    run_lazy_test(async |mut host| {
+        let pages = RoaringBitmap::from_iter(300..364);
+        let mut options = UploadOptions::default();
+        Device::ALL.into_iter().for_each(|device| host.session.vm.write(device, 300..364, 3));
+        options.working_set.written_pages = [pages.clone(), pages];
+        options.working_set.first_answer[0].insert(5);
+        let request = host.session.create_request(true);
+        let snapshot = host.fixture.engine.upload_with_options(request, options).await;
+        host.session.record_snapshot(snapshot.unwrap());
+        let (_, loader) = host.load_uncached_pages(&host.start_warm_engine().await).await;
+        let is_missing = |device| loader.is_page_missing(PageFault { device, page: 330 });
+        assert_eq!(Device::ALL.map(is_missing), [false, true]);
     });
 }
 
