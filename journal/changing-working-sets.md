@@ -47,4 +47,4 @@ wrong: the background load installs most of a run before the guest needs it. Spl
 
 - lz4 for working sets saves about 1.1 s of CPU for each GiB, but a working set is 6% of what these restores install.
 - Prestarted VMs save at most the 3 ms by which the create outlasts the manifest.
-- Each restore installs all private data, also when the cache has it. That is most of the host's CPU time, and leaving pinned pages uninstalled is probably the largest step.
+- Each restore installs all private data, also when the cache has it. That is most of the host's CPU time, and leaving pinned pages uninstalled is probably the largest step. It was [built later](restore-cost.md).

@@ -42,6 +42,24 @@ answer now run in the fault's task, with `RESOLVE_CACHED` and `RWF_NOWAIT`. tmpf
 A fault also installs up to three frames, which halved their number. An [earlier attempt](changing-working-sets.md#built-and-not-merged) at that gained nothing, because the background load
 was installing the same runs.
 
+## The first quiet run
+
+With the changes above and a [better cache policy](cache-retention.md), the main job on 32 idle cores gave 105 / 200 ms for returns from the own cache (one run of 130 s): 46 ms for the binding, of which the
+working set took 28, and 58 for the answer, with 19 faults of 1.5 ms. A fault's own work is about 0.6 ms. Four changes followed from reading the code, and none was timed by itself:
+
+| Change | Reason |
+|---|---|
+| A cached working set installs in up to eight tasks | Indexes, small reads and copies of up to 64 pages ran in one task, and so on one core |
+| Cached disk pages are deferred even if predicted | The VM's one thread writes them, and a fault's install waited behind up to eight chunks |
+| Packs for a compaction wait 250 ms | The same |
+| Only a fault within 2 MiB of the previous one gets a read-ahead | After a fault of three frames, the next 512 KiB were rarely used |
+
+The first version also split working sets that come from the store. `bulk_reads_back_off_under_a_request_limit_and_recover_without_it` then counted 17 refusals in 774 requests, against its bound of 2%.
+The cause was not traced. Downloads arrive too slowly to gain from more tasks, so they keep one.
+
+Not built: prestarted VMs (the create outlasts the manifest by about 4 ms), an activation before a cached working set is installed, lower thread priorities for uploads,
+a cheaper codec in the cache, and hashing 16 pages at once, which BLAKE3's crate offers only in an unstable module.
+
 ## Pins
 
 With the install deferred, the profile was led by each eviction's verification of its pinned packs, which hashed every byte twice with BLAKE3. A pack that this agent
