@@ -52,7 +52,7 @@ class GuestChecker(Checker):
         """Return whether a fault can explain the failure of event. The death of another host does not."""
         start = event.get("start", event["end"]) - ERROR_DELAY_SECONDS
         causes = self.list_causes(event["session"], start - LOSS_DELAY_SECONDS, event["end"])
-        if any(event["session"] in it["exposed"] for it in causes):
+        if causes:
             return True
         for fault in (it for it in self.faults if it["start"] < event["end"] and it["end"] > start):
             names = {part.partition(":")[0] for part in fault["name"].split("+")}
