@@ -11,7 +11,7 @@ so this rate decides the main job's p99 before any tuning of faults does.
 
 ## Where the time goes
 
-Stand-in processes at f39b5342, in the [three runs](../docs/benchmarks.md#the-main-job). Phases are means over all restores; the last two rows are medians of returns from the own cache.
+Stand-in processes at f39b5342, in the [three runs](earlier-benchmarks.md#the-main-job). Phases are means over all restores; the last two rows are medians of returns from the own cache.
 
 | Step, ms | Measured | Modelled floor |
 |---|---|---|

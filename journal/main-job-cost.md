@@ -1,6 +1,6 @@
 # What the fixes since 9804ebf cost the main job
 
-Each row is the median and the range of three runs that alternated with 9804ebf, by the method of docs/benchmarks.md.
+Each row is the median and the range of three runs that alternated with 9804ebf, by the method of [the earlier benchmarks](earlier-benchmarks.md).
 
 | Commit | Cold p50, ms | Cold p99, ms | Eviction p99, s | 9804ebf: cold p50, p99, eviction p99 |
 |---|---|---|---|---|
@@ -17,7 +17,7 @@ evictions, so their p99 is the maximum, which the earlier rows' p99 is not. The 
 
 ## Comparison of d8eb9020 with 9804ebf
 
-These are stand-in processes, with the commands of the [comparison](../docs/benchmarks.md#comparison-with-e5be025f). Bold figures miss their goal.
+These are stand-in processes, with the commands of the [comparison](earlier-benchmarks.md#comparison-with-e5be025f). Bold figures miss their goal.
 
 Each build ran its own `bench` three times, in alternation and without a warm-up, on an otherwise idle machine with 32 cores and 128 GiB.
 **Its hypervisor was busy in the second and third pair:** the vCPUs waited for it for a total of 1, 1,785 and 758 s in the runs of 9804ebf, and 1, 1,000 and 247 s in

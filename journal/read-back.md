@@ -50,7 +50,7 @@ scenarios exceeded it.
 ## The main job with the first read-back
 
 417786c precedes the changes of the next section. Both builds ran by the method of the
-[comparison](../docs/benchmarks.md#comparison-with-e5be025f), on a machine of the same size. A cell is the median of three runs, and their range;
+[comparison](earlier-benchmarks.md#comparison-with-e5be025f), on a machine of the same size. A cell is the median of three runs, and their range;
 bold figures miss their goal. Each run verified 196,283 answers, with no miss and no violation. One run of 417786c had one failed attempt (`not_serving`).
 
 | Measure | 9804ebf | 417786c |

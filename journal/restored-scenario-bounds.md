@@ -8,7 +8,7 @@ A model that wrote none of those changes listed them. Since the read-back, no pa
 ## Decision
 
 Each former bound is the `max` again. Where the system does not meet it, a `known_max` caps the present value, so that a further
-regression still fails. [Benchmarks](../docs/benchmarks.md#expected-failures) has the figures. These were not restored:
+regression still fails. [Benchmarks](earlier-benchmarks.md#expected-failures) has the figures. These were not restored:
 
 | Former test | Why it was wrong | Replacement |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Calibrating the fleet simulator
 
-`docs/testing.md#scenarios` describes the model, and `docs/benchmarks.md` has the calibration. Real processes ran on virtual
+`docs/testing.md#scenarios` describes the model, and [Earlier benchmarks](earlier-benchmarks.md#calibration) has the calibration. Real processes ran on virtual
 machines with 8 vCPUs of an AMD EPYC and files on tmpfs. A single simulated figure is seed 0.
 
 ## The problem

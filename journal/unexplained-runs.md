@@ -21,7 +21,7 @@ The other three end and pass at the reduced size. At the full size they were not
 
 **The missing run of `heartbeat-partition-dead-hosts`** left no output. All ten seeds of the later sweep ended.
 
-**A 5-minute `wave.toml`** was stopped after 460 s. That it was slow is inferred: the [full run](../docs/benchmarks.md#one-machine) of a later, faster build
+**A 5-minute `wave.toml`** was stopped after 460 s. That it was slow is inferred: the [full run](earlier-benchmarks.md#one-machine) of a later, faster build
 needed 128 s beyond its load for the setup and the audit, which gives 428 s. That full run ended. It needs 75 GiB of `tmpfs`, and was not repeated.
 
 ## The tail of eager restores
