@@ -28,7 +28,7 @@ waiters. With the planted bug `waiting_request_keeps_permit` it takes over a sec
 
 ## A wrong guess
 
-We expected duplicates to be rare enough that each could commit its refused `Resume`. The client then began
+I expected duplicates to be rare enough that each could commit its refused `Resume`. The client then began
 to repeat an unanswered resume every second, so that a lost reply costs little. For 6,000 waiters that
 would have been 6,000 commands a second. A replica whose state already shows the drain now waits first,
 and commits afterwards.
