@@ -13,6 +13,7 @@ mod move_targets;
 mod ranking;
 mod restore_watch;
 mod score;
+mod turnover;
 mod zones;
 
 pub use self::move_targets::{list_move_targets, should_move_to};

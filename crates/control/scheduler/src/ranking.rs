@@ -7,6 +7,7 @@ use sandplane_lifecycle::{
 };
 
 use crate::score::{Locality, Tier, compute_penalty};
+use crate::turnover::Turnover;
 use crate::zones::ZonePreference;
 
 /// Number of eligible hosts in a sample.
@@ -31,6 +32,7 @@ pub struct Scheduler {
     /// Limits the placements that give up a cache to balance the load, so that hosts that join empty do
     /// not make every resume cold. Each placement pays off 1.
     rebalancing_debt: u32,
+    turnover: Turnover,
 }
 
 struct ScoredHost<'a> {
@@ -50,7 +52,7 @@ impl ScoredHost<'_> {
 impl Scheduler {
     /// Proposers with different values of `seed` sample different hosts.
     pub fn new(seed: u64) -> Self {
-        Self { seed, rebalancing_debt: 0 }
+        Self { seed, ..Self::default() }
     }
 
     /// Adds the ranked hosts to a `command` that can start a VM. `state` and `archived_index` may be stale.
@@ -95,8 +97,17 @@ impl Scheduler {
                 hosts.push(ScoredHost { host, locality, penalty, load_cost, discount });
             }
         }
+        let last_host = session.get_last_host().and_then(|id| state.get_host(id));
+        if last_host.is_some_and(Host::is_draining) {
+            let counts = hosts.iter().map(|scored| self.turnover.get_count(scored.host));
+            let max_count = counts.max().unwrap_or(0);
+            for scored in &mut hosts {
+                scored.discount += self.turnover.compute_discount(scored.host, max_count);
+            }
+        }
         self.set_discounts(&mut hosts);
         hosts.sort_by_key(ScoredHost::get_score);
+        hosts.first().inspect(|scored| self.turnover.record_restore(scored.host.id()));
         let named_hosts = hosts.iter().take(MAX_CANDIDATE_COUNT).map(|scored| Candidate {
             host: Some(scored.host.id().clone()),
             bias: scored.penalty - scored.discount,

@@ -23,6 +23,8 @@ pub struct EngineStats {
     pub hedged_reads: u64,
     /// Verified bytes read from the host's cache.
     pub cached_bytes: u64,
+    /// Verified bytes that lazy restores read from the store.
+    pub fetched_bytes: u64,
     /// Bytes of pinned packs that the scrub has read intact.
     pub scrubbed_bytes: u64,
     /// Damaged objects that were stored again from the cache.

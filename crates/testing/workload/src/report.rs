@@ -276,6 +276,34 @@ fn write_latencies(formatter: &mut fmt::Formatter<'_>, latencies: &Latencies) ->
     })
 }
 
+/// Lists each named amount with its percentage of their sum. Returns `None` if that is 0.
+pub fn describe_shares<T: fmt::Display>(
+    amounts: &[(&str, u64)],
+    format_amount: impl Fn(u64) -> T,
+) -> Option<String> {
+    let total =
+        Some(amounts.iter().map(|(_, amount)| amount).sum::<u64>()).filter(|&sum| sum > 0)?;
+    let describe_share = |&(name, amount): &(&str, u64)| {
+        format!("{name} {} ({:.1}%)", format_amount(amount), amount as f64 * 100.0 / total as f64)
+    };
+    Some(amounts.iter().map(describe_share).collect::<Vec<_>>().join(", "))
+}
+
+/// Divides the returns that needed a new VM by the slowest source for which their first answer waited.
+fn describe_sources(latencies: &Latencies) -> Option<String> {
+    use LatencyKind::*;
+    let count_returns = |kinds: &[LatencyKind]| {
+        kinds.iter().filter_map(|kind| latencies.get(kind)).map(|summary| summary.count).sum()
+    };
+    let sources = [
+        ("own cache", count_returns(&[SameHostResume, ChangingSameHostResume])),
+        ("peer", count_returns(&[PeerResume, ChangingPeerResume])),
+        ("store", count_returns(&[ColdResume, ChangingColdResume])),
+        ("unclassified", count_returns(&[FirstResume, DrainingHostReturn, OtherResume])),
+    ];
+    describe_shares(&sources, |count| count)
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, setup_seconds, load_seconds, .. } = self;
@@ -294,6 +322,9 @@ impl fmt::Display for Report {
             write_latencies(formatter, &entry.latencies)?;
         }
         writeln!(formatter)?;
+        if let Some(sources) = describe_sources(&self.latencies) {
+            writeln!(formatter, "returns by source: {sources}")?;
+        }
         for (cause, count) in &self.errors {
             writeln!(formatter, "failed attempts: {count} {cause}")?;
         }
@@ -317,6 +348,20 @@ impl fmt::Display for Report {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sources_omit_the_returns_that_found_their_vm() {
+        use LatencyKind::*;
+        let counts = [(SameHostResume, 2), (ChangingSameHostResume, 4), (ChangingPeerResume, 1)];
+        let counts = counts.into_iter().chain([(ColdResume, 1), (ReturnDuringUpload, 9)]);
+        let sample = Sample::new(Duration::ZERO, None);
+        let samples = counts.map(|(kind, count)| (kind, vec![sample; count])).collect();
+        assert_eq!(
+            describe_sources(&summarize_samples(&samples, Duration::ZERO..=Duration::MAX)).unwrap(),
+            "own cache 6 (75.0%), peer 1 (12.5%), store 1 (12.5%), unclassified 0 (0.0%)"
+        );
+        assert_eq!(describe_sources(&Latencies::new()), None);
+    }
 
     #[test]
     fn misses_rank_above_every_latency() {

@@ -75,6 +75,7 @@ pub(crate) fn collect_metrics(host: &Host) -> Registry {
             "Damaged objects that were stored again from the cache",
             stats.repaired_objects,
         ),
+        ("fetched_bytes", "Bytes that lazy restores read from the store", stats.fetched_bytes),
         ("peer_bytes", "Bytes that restores read from other hosts", stats.peer_bytes),
         (
             "peer_misses",

@@ -19,10 +19,12 @@ use crate::io::IoClass;
 const MAGIC: &[u8; 8] = b"SPPINNED";
 /// Covers the longest key that S3 accepts.
 const MAX_TRAILER_BYTES: u64 = 1024 + 2 + MAGIC.len() as u64;
+/// Pins may take this percentage of the space that the disk has for the cache. VMs can need it at any time.
+const SPACE_BUDGET_PERCENT: u64 = 75;
+/// The scrub runs above this percentage of that space, which leaves the rest of the budget to a wave of evictions.
+const SPACE_SCRUB_PERCENT: u64 = 50;
 /// Pins may take this percentage of the cache's capacity.
-const BUDGET_PERCENT: u64 = 75;
-/// The scrub runs above this percentage, which leaves the rest of the budget to a wave of evictions.
-const SCRUB_PERCENT: u64 = 50;
+const BUDGET_PERCENT: u64 = 90;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
@@ -135,7 +137,10 @@ impl ObjectCache {
 
     /// Returns whether the budget has room for another pin of `length` bytes.
     pub(crate) fn has_pin_budget(&self, length: u64) -> bool {
-        self.get_pinned_bytes() + length <= self.get_capacity_bytes() / 100 * BUDGET_PERCENT
+        let space_budget =
+            self.space_limit_bytes.load(Ordering::Relaxed) / 100 * SPACE_BUDGET_PERCENT;
+        self.get_pinned_bytes() + length
+            <= space_budget.min(self.capacity_bytes / 100 * BUDGET_PERCENT)
     }
 
     /// Pins the pack `key` of `length` bytes, which the caller has verified at `version`. Returns whether
@@ -224,31 +229,38 @@ impl ObjectCache {
         self.pinned_limit_bytes.store(self.get_pinned_bytes() / 2, Ordering::Relaxed);
     }
 
-    /// Returns up to `max_count` of the pins that have reached `max_age`, are due for another reason, or
-    /// exceed the scrub's share of the cache. The least recently renewed come first.
+    /// Returns up to `max_count` of the pins whose files the cache will evict next. After those come the pins
+    /// that have reached `max_age`, are due for another reason, or exceed the scrub's share of the disk, the
+    /// least recently renewed first.
     pub(crate) fn list_due_pins(&self, max_age: Duration, max_count: usize) -> Vec<DurablePin> {
-        let (now, share_bytes) =
-            (self.runtime.now(), self.get_capacity_bytes() / 100 * SCRUB_PERCENT);
-        let mut index = self.index.lock();
+        let now = self.runtime.now();
+        let share_bytes =
+            self.space_limit_bytes.load(Ordering::Relaxed) / 100 * SPACE_SCRUB_PERCENT;
+        let index = self.index.lock();
         let requested_limit = self.pinned_limit_bytes.load(Ordering::Relaxed);
         if index.get_pinned_bytes() <= requested_limit {
             self.pinned_limit_bytes.store(u64::MAX, Ordering::Relaxed);
         }
-        let mut excess_bytes =
-            index.get_pinned_bytes().saturating_sub(share_bytes.min(requested_limit));
         let is_due = |pin: &DurablePin, has_excess: bool| match pin.due_at {
             Some(time) => time <= now,
             None => has_excess || now - pin.created_at >= max_age,
         };
-        let pins = index.list_durable_pins_mut().map(|(_, pin)| &*pin);
-        let mut pins: Vec<_> = pins.filter(|pin| is_due(pin, excess_bytes > 0)).collect();
+        let mut victims = index.list_pinned_victims(self.compute_headroom_start());
+        victims.retain(|pin| is_due(pin, true));
+        victims.truncate(max_count);
+        let mut excess_bytes =
+            index.get_pinned_bytes().saturating_sub(share_bytes.min(requested_limit));
+        let mut pins: Vec<_> =
+            index.list_durable_pins().filter(|pin| is_due(pin, excess_bytes > 0)).collect();
         pins.sort_unstable_by_key(|pin| pin.number);
         pins.retain(|pin| {
             let has_excess = excess_bytes > 0;
             excess_bytes = excess_bytes.saturating_sub(pin.length);
             is_due(pin, has_excess)
         });
-        pins.into_iter().take(max_count).cloned().collect()
+        let is_new = |pin: &&DurablePin| victims.iter().all(|victim| victim.number != pin.number);
+        let pins = victims.iter().copied().chain(pins.into_iter().filter(is_new));
+        pins.take(max_count).cloned().collect()
     }
 
     /// Ends `pin` unless an eviction has renewed it. `is_needed`: whether the file is worth keeping.

@@ -7,27 +7,18 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use sandplane_lifecycle::SessionId;
+use sandplane_runtime::Instant;
 use sandplane_testpoint::record_coverage;
 
 use super::durable_pins::{DurablePin, FileVersion};
 use super::names::{format_session_prefix, parse_file_owner};
+use super::retention::Retention;
 
 /// Completes when a file leaves the index.
 pub(crate) type EvictionSignal = Shared<oneshot::Receiver<()>>;
 
-/// A [`Retention::Predicted`] file is evicted at this many times the age of an ordinary one.
-const PREDICTED_AGE_FACTOR: u64 = 8;
-
-/// How long a file stays in a full cache. It is a hint, and a restart resets it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Retention {
-    /// Its session has since run on another host, so no restore will look for it here.
-    Superseded,
-    #[default]
-    Ordinary,
-    /// The session's next first answer will probably read it.
-    Predicted,
-}
+/// Whether a file has a durable pin, its retention, and the number of its last use.
+type UseKey = (bool, Retention, u64);
 
 #[derive(Default)]
 struct Entry {
@@ -35,6 +26,9 @@ struct Entry {
     length: u64,
     use_number: u64,
     retention: Retention,
+    has_durable_pin: bool,
+    /// When this agent last saved a snapshot that needs the file.
+    saved_at: Option<Instant>,
     /// Differs after each write, and in each new entry of the same name.
     change_number: u64,
     /// Created on demand. Dropping the sender completes the signal.
@@ -44,8 +38,8 @@ struct Entry {
 }
 
 impl Entry {
-    fn get_use_key(&self) -> (Retention, u64) {
-        (self.retention, self.use_number)
+    fn get_use_key(&self) -> UseKey {
+        (self.has_durable_pin, self.retention, self.use_number)
     }
 
     fn is_pinned(&self) -> bool {
@@ -61,8 +55,8 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct Index {
     entries: BTreeMap<String, Entry>,
-    /// Omits the entries with a durable pin, which eviction would have to skip.
-    names_by_use: BTreeMap<(Retention, u64), String>,
+    /// Has the entries with a durable pin in ranges of their own, so that eviction need not skip them.
+    names_by_use: BTreeMap<UseKey, String>,
     durable_pins: BTreeMap<String, DurablePin>,
     pinned_bytes: u64,
     /// The number of writes in progress to each file that has any.
@@ -96,23 +90,39 @@ impl Index {
         let create_entry = || Entry { change_number: self.use_count, ..Entry::default() };
         let entry = self.entries.entry(name.to_owned()).or_insert_with(create_entry);
         self.names_by_use.remove(&entry.get_use_key());
-        entry.retention = entry.retention.max(Retention::Ordinary);
+        entry.retention = entry.retention.max(Retention::Spare);
         self.total_bytes += min_length.saturating_sub(entry.length);
         entry.length = entry.length.max(min_length);
         entry.use_number = self.use_count;
-        if !self.durable_pins.contains_key(name) {
-            self.names_by_use.insert(entry.get_use_key(), name.to_owned());
-        }
+        self.names_by_use.insert(entry.get_use_key(), name.to_owned());
+    }
+
+    /// Applies `change` to the entry `name`, if it exists.
+    fn update_entry(&mut self, name: &str, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.entries.get_mut(name) else { return };
+        let listed_name = self.names_by_use.remove(&entry.get_use_key());
+        change(entry);
+        self.names_by_use.extend(listed_name.map(|name| (entry.get_use_key(), name)));
     }
 
     /// Changes the retention of the entry `name`, if it exists.
     pub(super) fn set_retention(&mut self, name: &str, retention: Retention) {
-        let Some(entry) = self.entries.get_mut(name).filter(|it| it.retention != retention) else {
-            return;
-        };
-        let listed_name = self.names_by_use.remove(&entry.get_use_key());
-        entry.retention = retention;
-        self.names_by_use.extend(listed_name.map(|name| (entry.get_use_key(), name)));
+        self.update_entry(name, |entry| entry.retention = retention);
+    }
+
+    /// Records that a snapshot which needs the entry `name` was saved at `now`.
+    pub(super) fn record_save(&mut self, name: &str, retention: Retention, now: Instant) {
+        self.record_use(name, 0);
+        self.update_entry(name, |entry| (entry.retention, entry.saved_at) = (retention, Some(now)));
+    }
+
+    /// Returns the latest save of an entry that is not superseded, and would leave to meet `capacity_bytes`.
+    pub(super) fn find_latest_saved_victim(&self, capacity_bytes: u64) -> Option<Instant> {
+        let entries = self.select_victims(capacity_bytes, true).into_iter().map(|(_, entry)| entry);
+        entries
+            .filter(|entry| entry.retention != Retention::Superseded)
+            .filter_map(|entry| entry.saved_at)
+            .max()
     }
 
     /// Returns the names that start with `prefix`.
@@ -167,13 +177,14 @@ impl Index {
             self.durable_pins.insert(name.to_owned(), DurablePin { number: self.use_count, ..pin });
         self.pinned_bytes -= previous.map_or(0, |previous| previous.length);
         self.record_use(name, 0);
+        self.update_entry(name, |entry| entry.has_durable_pin = true);
     }
 
     /// Makes the entry `name` evictable again, in the order of its last use.
     pub(super) fn remove_durable_pin(&mut self, name: &str) {
-        if let Some((pin, entry)) = self.durable_pins.remove(name).zip(self.entries.get(name)) {
+        if let Some(pin) = self.durable_pins.remove(name) {
             self.pinned_bytes -= pin.length;
-            self.names_by_use.insert(entry.get_use_key(), name.to_owned());
+            self.update_entry(name, |entry| entry.has_durable_pin = false);
         }
     }
 
@@ -218,39 +229,72 @@ impl Index {
         names
     }
 
-    /// Returns the superseded entries, and then the others from the oldest to the newest.
-    fn list_eviction_order(&self) -> impl Iterator<Item = &String> + Clone {
-        let list_queue = |retention| {
-            let queue = self.names_by_use.range((retention, 0)..=(retention, u64::MAX));
-            queue.map(|((_, use_number), name)| (self.use_count - use_number, name)).peekable()
+    /// Returns the entries in descending order of their [weighted age](Retention::weigh_age).
+    fn list_eviction_order(
+        &self,
+        includes_durable_pins: bool,
+    ) -> impl Iterator<Item = &String> + Clone {
+        let list_queue = |(has_pin, retention): (bool, Retention)| {
+            let keys = (has_pin, retention, 0)..=(has_pin, retention, u64::MAX);
+            self.names_by_use.range(keys).peekable()
         };
-        let [superseded, mut ordinary, mut predicted] =
-            [Retention::Superseded, Retention::Ordinary, Retention::Predicted].map(list_queue);
-        let take_oldest = move || {
-            let predicted_age = predicted.peek().map(|(age, _)| age / PREDICTED_AGE_FACTOR);
-            ordinary.next_if(|(age, _)| Some(*age) >= predicted_age).or_else(|| predicted.next())
-        };
-        superseded.chain(std::iter::from_fn(take_oldest)).map(|(_, name)| name)
+        let pin_states = [false].into_iter().chain(includes_durable_pins.then_some(true));
+        let mut queues: Vec<_> = pin_states
+            .flat_map(|has_pin| Retention::ALL.map(|retention| list_queue((has_pin, retention))))
+            .collect();
+        std::iter::from_fn(move || {
+            let ages = queues.iter_mut().filter_map(|queue| {
+                let ((_, retention, use_number), _) = queue.peek()?;
+                Some((retention.weigh_age(self.use_count - use_number), queue))
+            });
+            ages.max_by_key(|(age, _)| *age)?.1.next().map(|(_, name)| name)
+        })
     }
 
-    /// Removes entries in [their order](Self::list_eviction_order) until `capacity_bytes` is met, watched
-    /// ones last, and returns their names. Pinned entries stay.
-    pub(super) fn evict_entries(&mut self, capacity_bytes: u64) -> Vec<String> {
-        let entries = self.list_eviction_order().map(|name| (name, &self.entries[name]));
+    /// Returns the entries that have to leave until `capacity_bytes` is met, in
+    /// [their order](Self::list_eviction_order) and watched ones last. It omits those with a `CachePin`.
+    fn select_victims(
+        &self,
+        capacity_bytes: u64,
+        includes_durable_pins: bool,
+    ) -> Vec<(&String, &Entry)> {
+        if self.total_bytes <= capacity_bytes {
+            return Vec::new();
+        }
+        let names = self.list_eviction_order(includes_durable_pins);
+        let entries = names.map(|name| (name, &self.entries[name]));
         let entries = entries.filter(|(_, entry)| !entry.is_pinned());
         let unwatched_entries = entries.clone().filter(|(_, entry)| !entry.is_watched());
         let mut candidates =
             unwatched_entries.chain(entries.filter(|(_, entry)| entry.is_watched()));
-        let (mut names, mut remaining_bytes) = (Vec::new(), self.total_bytes);
+        let (mut victims, mut remaining_bytes) = (Vec::new(), self.total_bytes);
         while remaining_bytes > capacity_bytes
             && let Some((name, entry)) = candidates.next()
         {
-            record_coverage("cache_file_evicted");
             remaining_bytes -= entry.length;
-            names.push(name.clone());
+            victims.push((name, entry));
         }
-        drop(candidates);
-        names.iter().for_each(|name| self.remove_entry(name));
+        victims
+    }
+
+    /// Returns the durable pins of the entries that would leave, without those pins, to meet `capacity_bytes`.
+    pub(super) fn list_pinned_victims(&self, capacity_bytes: u64) -> Vec<&DurablePin> {
+        let victims = self.select_victims(capacity_bytes, true);
+        victims.into_iter().filter_map(|(name, _)| self.durable_pins.get(name)).collect()
+    }
+
+    pub(super) fn list_durable_pins(&self) -> impl Iterator<Item = &DurablePin> {
+        self.durable_pins.values()
+    }
+
+    /// Removes entries without a pin until `capacity_bytes` is met, and returns their names.
+    pub(super) fn evict_entries(&mut self, capacity_bytes: u64) -> Vec<String> {
+        let victims = self.select_victims(capacity_bytes, false);
+        let names: Vec<_> = victims.into_iter().map(|(name, _)| name.clone()).collect();
+        for name in &names {
+            record_coverage("cache_file_evicted");
+            self.remove_entry(name);
+        }
         names
     }
 }

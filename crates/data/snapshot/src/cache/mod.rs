@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use sandplane_runtime::{Disk, File, Runtime};
+use sandplane_runtime::{Disk, File, Instant, Runtime};
 use tokio::sync::Semaphore;
 
 pub use self::durable_pins::DurablePin;
@@ -32,6 +32,7 @@ use self::index::Index;
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, parse_file_owner};
 pub use self::pins::CachePin;
+pub use self::retention::Retention;
 pub use self::space::SpaceClaim;
 use crate::io::{IoClass, PrioritySemaphore};
 
@@ -58,6 +59,8 @@ pub struct ObjectCache {
     pinned_limit_bytes: AtomicU64,
     /// Total length of the unfinished writes for which space has been reserved.
     started_write_bytes: AtomicU64,
+    /// See [`Self::has_shortage`].
+    shortage_end: Mutex<Instant>,
     /// Sum of the [`SpaceClaim`]s.
     claimed_bytes: AtomicU64,
     /// Whether the directory may have a cache file that is neither indexed nor being removed.
@@ -92,6 +95,7 @@ impl ObjectCache {
             space_limit_bytes: AtomicU64::new(u64::MAX),
             pinned_limit_bytes: AtomicU64::new(u64::MAX),
             started_write_bytes: AtomicU64::new(0),
+            shortage_end: Mutex::default(),
             claimed_bytes: AtomicU64::new(0),
             has_orphaned_files: AtomicBool::new(false),
         };

@@ -1,35 +1,92 @@
 //! Telling the cache which files the next restores will read. See `journal/cache-retention.md`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sandplane_lifecycle::SessionId;
 
 use super::ObjectCache;
-use super::index::Retention;
-use super::names::{format_cache_file_name, format_owner_prefix, format_session_prefix};
+use super::names::{
+    PACK_FILE_EXTENSION, format_cache_file_name, format_owner_prefix, format_session_prefix,
+};
+
+/// A [`Retention::Predicted`] file is evicted at this many times the age of an ordinary one.
+const PREDICTED_AGE_FACTOR: u64 = 8;
+/// An ordinary file is evicted at this many times the age of a [`Retention::Spare`] one.
+const SPARE_AGE_FACTOR: u64 = 4;
+/// The scrub keeps this percentage of the capacity free, or filled with unpinned files that are evicted next.
+const HEADROOM_PERCENT: u64 = 12;
+/// A cache whose next evictions include a session that was saved within this has a shortage, for this long.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(300);
+
+/// How long a file stays in a full cache. It is a hint, and a restart resets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Retention {
+    /// A later snapshot has replaced it, or its session has since run on another host, so no restore will
+    /// look for it here.
+    Superseded,
+    /// It is in the part of its session that a restore is least likely to fault on. A cache that is slightly
+    /// too small thus takes a little from each session, instead of all from the one that returns next.
+    Spare,
+    /// Any other file.
+    #[default]
+    Ordinary,
+    /// The session's next first answer will probably read it.
+    Predicted,
+}
+
+impl Retention {
+    pub(super) const ALL: [Self; 4] =
+        [Self::Superseded, Self::Spare, Self::Ordinary, Self::Predicted];
+
+    /// Returns a key by which the greatest file is evicted first. `age` counts the cache's uses since the file's.
+    pub(super) fn weigh_age(self, age: u64) -> (bool, u64) {
+        match self {
+            Self::Superseded => (true, age),
+            Self::Spare => (false, age.saturating_mul(SPARE_AGE_FACTOR)),
+            Self::Ordinary => (false, age),
+            Self::Predicted => (false, age / PREDICTED_AGE_FACTOR),
+        }
+    }
+}
 
 impl ObjectCache {
-    /// Makes the files of the owner of `manifest_key` the most recently used. The packs of `predicted_keys`
-    /// stay longer than the others, and keep that manifest with them.
+    /// Makes the manifest `manifest_key` and its `packs`, each a key and a retention, the most recently used.
+    /// The manifest stays as long as any of them. The owner's other packs become superseded.
     pub fn record_snapshot(
         &self,
         manifest_key: &str,
-        predicted_keys: impl Iterator<Item = String>,
+        packs: impl Iterator<Item = (String, Retention)>,
     ) {
-        let mut predicted_names: BTreeSet<_> =
-            predicted_keys.map(|key| format_cache_file_name(&key)).collect();
-        if !predicted_names.is_empty() {
-            predicted_names.insert(format_cache_file_name(manifest_key));
-        }
-        let mut index = self.index.lock();
+        let mut retentions: BTreeMap<_, _> =
+            packs.map(|(key, retention)| (format_cache_file_name(&key), retention)).collect();
+        let longest = retentions.values().copied().fold(Retention::Ordinary, Retention::max);
+        retentions.insert(format_cache_file_name(manifest_key), longest);
+        let (now, mut index) = (self.runtime.now(), self.index.lock());
         for name in index.list_names(&format_owner_prefix(manifest_key)) {
-            let is_predicted = predicted_names.contains(&name);
-            index.record_use(&name, 0);
-            index.set_retention(
-                &name,
-                if is_predicted { Retention::Predicted } else { Retention::Ordinary },
-            );
+            match retentions.get(&name) {
+                Some(&retention) => index.record_save(&name, retention, now),
+                None if name.ends_with(PACK_FILE_EXTENSION) => {
+                    index.set_retention(&name, Retention::Superseded);
+                }
+                // A restarted agent reads the manifest of a VM's base.
+                None => index.set_retention(&name, Retention::Ordinary),
+            }
         }
+        let saved_at = index.find_latest_saved_victim(self.compute_headroom_start());
+        if saved_at.is_some_and(|time| now - time < SHORTAGE_DURATION) {
+            *self.shortage_end.lock() = now + SHORTAGE_DURATION;
+        }
+    }
+
+    /// Returns whether the cache has lately been too small for the sessions that were saved just before.
+    pub fn has_shortage(&self) -> bool {
+        self.runtime.now() < *self.shortage_end.lock()
+    }
+
+    /// Returns the size above which files count as the next to be evicted.
+    pub(super) fn compute_headroom_start(&self) -> u64 {
+        self.capacity_bytes - self.capacity_bytes / 100 * HEADROOM_PERCENT
     }
 
     /// Makes the files of `sessions`, which have since run on other hosts, the first to be evicted. Until

@@ -135,6 +135,9 @@ impl Operation<'_> {
     ) -> Result<(T, Reservation), ReadFailure> {
         let cache_write = self.cache.map(|cache| (cache, data.clone()));
         let output = self.decode_bytes(target, data, reservation, decode).await?;
+        if self.class.is_urgent() || self.decode_limit.is_some() {
+            self.engine.stats.lock().fetched_bytes += target.range.end - target.range.start;
+        }
         if let Some((cache, data)) = cache_write {
             cache.write_range(&target.key, target.range.start, data);
         }

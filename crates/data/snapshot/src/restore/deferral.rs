@@ -85,7 +85,7 @@ impl PageLoader {
     /// more than a disk read. Defers them, and returns those that a compaction may copy from the VM.
     pub(super) fn defer_cached_packs(&self, tiers: &mut [Tier]) -> Vec<PackPages> {
         let Some(cache) = self.engine.get_pinning_cache() else { return Vec::new() };
-        let victim_pages = predict_victim_pages(&self.source.own_packs, &self.engine.config);
+        let victim_pages = predict_victim_pages(&self.source.own_packs, &self.engine);
         let pages = (&self.source.own_pages & &*self.missing_pages.lock()) - &self.claimed_pages;
         let mut disk_pages = pages.clone();
         disk_pages.remove_range(..get_address(Device::Disk, 0));

@@ -153,13 +153,17 @@ impl PageLoader {
             self.refresh_missing_pages().await?;
         }
         let source = &self.source;
-        let cached_count = source.own_packs.iter().filter(|it| self.has_cache_file(it)).count();
-        let round_trip_bytes = match 2 * cached_count > source.own_packs.len() {
-            true => 0,
-            false => self.engine.io.window.get_round_trip_bytes(),
-        };
+        let uncached_packs: Vec<_> =
+            source.own_packs.iter().filter(|pack| !self.has_cache_file(pack)).cloned().collect();
+        let is_mostly_cached = 2 * uncached_packs.len() < source.own_packs.len();
+        let round_trip_bytes =
+            if is_mostly_cached { 0 } else { self.engine.io.window.get_round_trip_bytes() };
         let mut tiers = source.list_tiers(round_trip_bytes);
         let mut victim_packs = Vec::new();
+        if is_mostly_cached && is_early {
+            // Only these can make a fault wait for the store, and their download overlaps the activation.
+            tiers.insert(0, Tier { class: IoClass::Predicted, packs: uncached_packs });
+        }
         match scope {
             LoadScope::Uncached => victim_packs = self.defer_cached_packs(&mut tiers),
             LoadScope::Session => {}

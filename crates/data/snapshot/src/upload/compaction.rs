@@ -11,6 +11,7 @@ use super::base::Base;
 use super::batch::Purpose;
 use super::prediction::Prediction;
 use super::{AttemptError, Upload};
+use crate::engine::Shared;
 use crate::format::address::split_page_sets;
 use crate::store::reader::PackPages;
 use crate::{EngineConfig, UploadError};
@@ -18,6 +19,9 @@ use crate::{EngineConfig, UploadError};
 /// Limit on a snapshot's stored bytes relative to its live bytes. Live bytes are estimated, and the
 /// margin keeps the true figure below 200.
 const MAX_STORED_PERCENT: u64 = 190;
+/// The limit while the cache has a shortage. Copying the pages costs less than downloading them at each return.
+/// See `journal/cache-retention.md`.
+const SHORTAGE_STORED_PERCENT: u64 = 150;
 /// A restore prepares for a period that adds this percentage of the live bytes. The next one catches up with more.
 const PERIOD_GROWTH_PERCENT: u64 = 20;
 /// A pack is small if its live pages fill less than one in this many of a full pack's.
@@ -28,6 +32,13 @@ const MAX_SMALL_PACKS: usize = 32;
 /// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
 pub(super) fn is_sparse(source: &PackPages) -> bool {
     source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
+}
+
+fn get_max_stored_percent(engine: &Shared) -> u64 {
+    match engine.cache.as_ref().is_some_and(|cache| cache.has_shortage()) {
+        true => SHORTAGE_STORED_PERCENT,
+        false => MAX_STORED_PERCENT,
+    }
 }
 
 /// Returns the share of the pack's pages that are live, in units of 2^-32.
@@ -52,13 +63,14 @@ fn is_small(source: &PackPages, config: &EngineConfig) -> bool {
 }
 
 /// Returns the live pages of those of a snapshot's `packs` that its successor may have to compact.
-pub(crate) fn predict_victim_pages(packs: &[PackPages], config: &EngineConfig) -> RoaringBitmap {
-    let mut excess_bytes = count_excess_bytes(packs, MAX_STORED_PERCENT - PERIOD_GROWTH_PERCENT);
+pub(crate) fn predict_victim_pages(packs: &[PackPages], engine: &Shared) -> RoaringBitmap {
+    let mut excess_bytes =
+        count_excess_bytes(packs, get_max_stored_percent(engine) - PERIOD_GROWTH_PERCENT);
     let mut packs: Vec<_> = packs.iter().filter(|source| !source.is_working_set).collect();
     packs.sort_by_cached_key(|source| measure_fill(source));
     let mut pages = RoaringBitmap::new();
     for source in packs {
-        if excess_bytes > 0 || is_small(source, config) {
+        if excess_bytes > 0 || is_small(source, &engine.config) {
             excess_bytes = excess_bytes.saturating_sub(count_obsolete_bytes(source));
             pages |= &source.pages;
         }
@@ -142,10 +154,11 @@ impl Upload<'_> {
         overwritten
     }
 
-    /// Removes the packs to rewrite: the emptiest, until [`MAX_STORED_PERCENT`] is met,
+    /// Removes the packs to rewrite: the emptiest, until [`get_max_stored_percent`] is met,
     /// and the small ones if there are too many.
     fn take_victims(&self, packs: &mut Vec<PackPages>) -> Vec<PackPages> {
-        let mut excess_bytes = count_excess_bytes(packs, MAX_STORED_PERCENT);
+        let mut excess_bytes =
+            count_excess_bytes(packs, get_max_stored_percent(self.operation.engine));
         packs.sort_by_cached_key(measure_fill);
         let is_candidate = |source: &PackPages| {
             source.writer != self.request.origin

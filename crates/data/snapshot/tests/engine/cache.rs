@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sandplane_lifecycle::StoreId;
 use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
-use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
+use sandplane_snapshot::{ObjectCache, Retention, SnapshotEngine, format_cache_file_name};
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, PAGES_PER_PACK, Session, create_config};
@@ -362,7 +362,8 @@ fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
             let keys = host.fixture.engine.read_references(session.saved.as_ref().unwrap()).await;
             let (packs, manifests): (Vec<_>, Vec<_>) =
                 keys.unwrap().into_iter().partition(|key| key.ends_with(".pack"));
-            host.cache.record_snapshot(&manifests[0], packs.into_iter().take(1));
+            let retentions = [Retention::Predicted].into_iter().chain([Retention::Ordinary; 3]);
+            host.cache.record_snapshot(&manifests[0], packs.into_iter().zip(retentions));
             sessions.push(session);
         }
         host.cache.mark_superseded(&[sessions[2].name.clone()]);

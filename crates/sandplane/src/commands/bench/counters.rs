@@ -9,6 +9,7 @@ use sandplane_local_cluster::ClusterDescription;
 use sandplane_protocol::Token;
 use sandplane_protocol::json::read_body;
 use sandplane_runtime::{Body, Runtime};
+use sandplane_workload::report::describe_shares;
 use serde::Serialize;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -113,6 +114,24 @@ impl CounterSample {
 }
 
 impl Counters {
+    /// Returns the stored bytes that restores read from each source, and the other reads from the store.
+    fn describe_sources(&self) -> Option<String> {
+        let get_bytes = |name: &str| self.host_counters.get(&format!("{name}_bytes")).copied();
+        let (fetched_bytes, scrubbed_bytes) = (get_bytes("fetched")?, get_bytes("scrubbed")?);
+        let sources = [
+            ("own cache", get_bytes("cached")?),
+            ("peer", get_bytes("peer")?),
+            ("store", fetched_bytes),
+        ];
+        let other_bytes = get_bytes("downloaded")?.saturating_sub(fetched_bytes + scrubbed_bytes);
+        Some(format!(
+            "{}\nother reads from the store: scrub {}, read-backs and templates {}",
+            describe_shares(&sources, ByteSize)?,
+            ByteSize(scrubbed_bytes),
+            ByteSize(other_bytes)
+        ))
+    }
+
     /// Returns what the hosts did in the measurement, uploads and guest requests included, divided
     /// by the number of restores and by the bytes that those installed.
     fn describe_costs(&self) -> Option<String> {
@@ -144,6 +163,9 @@ impl fmt::Display for Counters {
         for (name, PhaseTotal { count, total_seconds }) in &self.restore_phases {
             let mean_ms = total_seconds * 1e3 / *count as f64;
             write!(formatter, "\n  {name:<33}{count:>10}{mean_ms:>10.1}")?;
+        }
+        if let Some(sources) = self.describe_sources() {
+            write!(formatter, "\nrestored bytes by source: {sources}")?;
         }
         if let Some(costs) = self.describe_costs() {
             write!(formatter, "\nfor each restore: {costs}")?;
