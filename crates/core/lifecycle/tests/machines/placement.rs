@@ -637,3 +637,26 @@ fn host_with_an_unarchived_lease_ranks_below_a_busier_one() {
         assert!(host.starts_with(expected_prefix), "{host} at archived index {archived_index}");
     }
 }
+
+#[test]
+fn session_of_a_draining_host_moves_to_the_cache_with_the_least_turnover() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.register_host("c");
+    for _ in 0..8 {
+        fixture.evict_completely("a");
+        fixture.resume().unwrap();
+        fixture.report("a", VmEvent::Restored);
+    }
+    fixture.evict_completely("a");
+    resume_on(&mut fixture, "b");
+    fixture.report("b", VmEvent::Restored);
+    fixture.evict_completely("b");
+    let generation = fixture.get_host("b").generation();
+    fixture.commit(HostCommand::SetDraining {
+        host: parse_name("b"),
+        generation,
+        is_draining: true,
+    });
+    fixture.resume().unwrap();
+    assert_eq!(get_host_name(&fixture, "s"), "c");
+}

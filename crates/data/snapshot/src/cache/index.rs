@@ -90,7 +90,7 @@ impl Index {
         let create_entry = || Entry { change_number: self.use_count, ..Entry::default() };
         let entry = self.entries.entry(name.to_owned()).or_insert_with(create_entry);
         self.names_by_use.remove(&entry.get_use_key());
-        entry.retention = entry.retention.max(Retention::Spare);
+        entry.retention = entry.retention.max(Retention::Ordinary);
         self.total_bytes += min_length.saturating_sub(entry.length);
         entry.length = entry.length.max(min_length);
         entry.use_number = self.use_count;

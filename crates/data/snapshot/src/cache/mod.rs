@@ -32,7 +32,6 @@ use self::index::Index;
 pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, parse_file_owner};
 pub use self::pins::CachePin;
-pub use self::retention::Retention;
 pub use self::space::SpaceClaim;
 use crate::io::{IoClass, PrioritySemaphore};
 

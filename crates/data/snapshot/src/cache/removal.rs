@@ -1,31 +1,17 @@
 //! Removing the files that a later snapshot has replaced, or that have left the index.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::ObjectCache;
-use super::names::{PACK_FILE_EXTENSION, format_cache_file_name, format_owner_prefix};
+use super::names::format_owner_prefix;
 
 impl ObjectCache {
     /// Removes every object of the session or template to which the object `key` belongs, in the
     /// background.
     pub(crate) fn remove_owner(self: &Arc<Self>, key: &str) {
         self.start_removal(key, |_| true);
-    }
-
-    /// Removes the packs of the owner of `manifest_key` that are not in `pack_keys`, in the
-    /// background. Manifests stay, because a restarted agent reads that of a VM's base.
-    pub fn retain_packs(
-        self: &Arc<Self>,
-        manifest_key: &str,
-        pack_keys: impl Iterator<Item = String>,
-    ) {
-        let kept_names: BTreeSet<_> = pack_keys.map(|key| format_cache_file_name(&key)).collect();
-        self.start_removal(manifest_key, |name| {
-            name.ends_with(PACK_FILE_EXTENSION) && !kept_names.contains(name)
-        });
     }
 
     pub(super) fn start_removal(

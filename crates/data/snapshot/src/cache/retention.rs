@@ -1,6 +1,7 @@
 //! Telling the cache which files the next restores will read. See `journal/cache-retention.md`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_lifecycle::SessionId;
@@ -12,8 +13,6 @@ use super::names::{
 
 /// A [`Retention::Predicted`] file is evicted at this many times the age of an ordinary one.
 const PREDICTED_AGE_FACTOR: u64 = 8;
-/// An ordinary file is evicted at this many times the age of a [`Retention::Spare`] one.
-const SPARE_AGE_FACTOR: u64 = 4;
 /// The scrub keeps this percentage of the capacity free, or filled with unpinned files that are evicted next.
 const HEADROOM_PERCENT: u64 = 12;
 /// A cache whose next evictions include a session that was saved within this has a shortage, for this long.
@@ -21,14 +20,10 @@ const SHORTAGE_DURATION: Duration = Duration::from_secs(300);
 
 /// How long a file stays in a full cache. It is a hint, and a restart resets it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Retention {
+pub(super) enum Retention {
     /// A later snapshot has replaced it, or its session has since run on another host, so no restore will
     /// look for it here.
     Superseded,
-    /// It is in the part of its session that a restore is least likely to fault on. A cache that is slightly
-    /// too small thus takes a little from each session, instead of all from the one that returns next.
-    Spare,
-    /// Any other file.
     #[default]
     Ordinary,
     /// The session's next first answer will probably read it.
@@ -36,14 +31,12 @@ pub enum Retention {
 }
 
 impl Retention {
-    pub(super) const ALL: [Self; 4] =
-        [Self::Superseded, Self::Spare, Self::Ordinary, Self::Predicted];
+    pub(super) const ALL: [Self; 3] = [Self::Superseded, Self::Ordinary, Self::Predicted];
 
     /// Returns a key by which the greatest file is evicted first. `age` counts the cache's uses since the file's.
     pub(super) fn weigh_age(self, age: u64) -> (bool, u64) {
         match self {
             Self::Superseded => (true, age),
-            Self::Spare => (false, age.saturating_mul(SPARE_AGE_FACTOR)),
             Self::Ordinary => (false, age),
             Self::Predicted => (false, age / PREDICTED_AGE_FACTOR),
         }
@@ -51,15 +44,22 @@ impl Retention {
 }
 
 impl ObjectCache {
-    /// Makes the manifest `manifest_key` and its `packs`, each a key and a retention, the most recently used.
-    /// The manifest stays as long as any of them. The owner's other packs become superseded.
+    /// Makes the manifest `manifest_key` and the packs of `pack_keys` the most recently used. Those of
+    /// `predicted_keys` stay longer than the others, and keep that manifest with them. The owner's other packs
+    /// are removed, or become superseded if they are pinned.
     pub fn record_snapshot(
-        &self,
+        self: &Arc<Self>,
         manifest_key: &str,
-        packs: impl Iterator<Item = (String, Retention)>,
+        pack_keys: impl Iterator<Item = String>,
+        predicted_keys: impl Iterator<Item = String>,
     ) {
+        let packs = (pack_keys.map(|key| (key, Retention::Ordinary)))
+            .chain(predicted_keys.map(|key| (key, Retention::Predicted)));
         let mut retentions: BTreeMap<_, _> =
             packs.map(|(key, retention)| (format_cache_file_name(&key), retention)).collect();
+        self.start_removal(manifest_key, |name| {
+            name.ends_with(PACK_FILE_EXTENSION) && !retentions.contains_key(name)
+        });
         let longest = retentions.values().copied().fold(Retention::Ordinary, Retention::max);
         retentions.insert(format_cache_file_name(manifest_key), longest);
         let (now, mut index) = (self.runtime.now(), self.index.lock());

@@ -28,7 +28,7 @@ pub use self::faults::ServedFault;
 pub use self::loader::{LoadScope, PageLoader};
 pub use self::source::PageSource;
 pub(crate) use self::template_admission::TemplateTable;
-pub(crate) use self::tiers::assign_retentions;
+pub(crate) use self::tiers::select_predicted_packs;
 use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;
 use crate::format::manifest::Manifest;

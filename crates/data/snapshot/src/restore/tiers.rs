@@ -6,7 +6,6 @@ use roaring::RoaringBitmap;
 use sandplane_vm::Device;
 
 use super::source::PageSource;
-use crate::Retention;
 use crate::format::address::get_address;
 use crate::format::history::AccessHistory;
 use crate::io::IoClass;
@@ -17,8 +16,6 @@ use crate::store::reader::PackPages;
 const DENSE_PACK_DIVISOR: u64 = 2;
 /// The touched pages of a template's pack are read if they are one in this many of its pages.
 const DENSE_TEMPLATE_PACK_DIVISOR: u64 = 8;
-/// At most one in this many of a snapshot's stored bytes is [`Retention::Spare`].
-const SPARE_DIVISOR: u64 = 4;
 
 /// Pages that the background load installs with one priority, in the order of `packs`.
 pub(super) struct Tier {
@@ -39,34 +36,17 @@ fn is_dense(pack: &PackPages, pages: &RoaringBitmap, divisor: u64) -> bool {
     measure_density(pack, pages) * divisor >= 1 << 32
 }
 
-/// Returns the retention of each of a snapshot's `packs`. Those that hold its working set, or that its last period
-/// has used densely, are predicted. Of the others, those with the fewest touched and live pages are spare.
-pub(crate) fn assign_retentions<'a>(
+/// Returns those of a snapshot's `packs` that hold its working set, or that its last period has used densely.
+pub(crate) fn select_predicted_packs<'a>(
     packs: &'a [PackPages],
     history: &AccessHistory,
-) -> Vec<(&'a PackPages, Retention)> {
-    let touched_pages = history.compute_touched_pages();
-    let mut spare_bytes = packs.iter().map(|pack| pack.pack.length()).sum::<u64>() / SPARE_DIVISOR;
-    let mut packs: Vec<_> = packs.iter().collect();
-    packs.sort_by_cached_key(|pack| {
-        let weight = pack.pages.len() + pack.pages.intersection_len(&touched_pages);
-        (weight << 32) / pack.pack.layout.pages.len().max(1)
-    });
-    let assign_retention = |pack: &'a PackPages| {
+) -> Vec<&'a PackPages> {
+    let is_predicted = |pack: &&PackPages| {
         let is_touched = |pages| is_dense(pack, pages, DENSE_PACK_DIVISOR);
-        let last_period = history.periods.first();
-        if pack.is_working_set
-            || last_period.is_some_and(|period| is_touched(&period.touched_pages))
-        {
-            return (pack, Retention::Predicted);
-        }
-        let Some(remaining_bytes) = spare_bytes.checked_sub(pack.pack.length()) else {
-            return (pack, Retention::Ordinary);
-        };
-        spare_bytes = remaining_bytes;
-        (pack, Retention::Spare)
+        pack.is_working_set
+            || history.periods.first().is_some_and(|it| is_touched(&it.touched_pages))
     };
-    packs.into_iter().map(assign_retention).collect()
+    packs.iter().filter(is_predicted).collect()
 }
 
 impl PageSource {

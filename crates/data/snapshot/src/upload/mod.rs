@@ -38,7 +38,7 @@ use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::manifest::Manifest;
 use crate::marker::MISSING_MARKER;
-use crate::restore::assign_retentions;
+use crate::restore::select_predicted_packs;
 use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
@@ -261,7 +261,7 @@ impl Upload<'_> {
         // The order of completion must not change the manifest.
         packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
 
-        let retentions = assign_retentions(&packs, &prediction.history);
+        let predicted_packs = select_predicted_packs(&packs, &prediction.history);
         let manifest = Manifest {
             geometry: self.geometry,
             template,
@@ -282,10 +282,9 @@ impl Upload<'_> {
         if let Some(cache) = &engine.cache {
             let pack_keys = packs.iter().map(|pack| self.operation.format_pack_key(pack));
             let manifest_key = engine.keys.format_manifest_key(&snapshot);
-            cache.retain_packs(&manifest_key, pack_keys);
-            let retentions = (retentions.into_iter())
-                .map(|(pack, retention)| (self.operation.format_pack_key(pack), retention));
-            cache.record_snapshot(&manifest_key, retentions);
+            let predicted_keys =
+                predicted_packs.iter().map(|it| self.operation.format_pack_key(it));
+            cache.record_snapshot(&manifest_key, pack_keys, predicted_keys);
         }
         Ok(snapshot)
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_lifecycle::StoreId;
+use sandplane_lifecycle::{ReadBackPlan, StoreId};
 use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
-use sandplane_snapshot::{ObjectCache, Retention, SnapshotEngine, format_cache_file_name};
+use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, PAGES_PER_PACK, Session, create_config};
@@ -101,13 +101,17 @@ pub(crate) struct CacheFixture {
 }
 
 pub(crate) fn run_cache_test(test: impl AsyncFnOnce(CacheFixture)) {
+    run_test_with_capacity(CACHE_BYTES, test);
+}
+
+fn run_test_with_capacity(capacity_bytes: u64, test: impl AsyncFnOnce(CacheFixture)) {
     let simulation = Simulation::new(1);
     let process = simulation.start_process("host");
     let (runtime, inner) = (process.runtime(), process.machine().disk());
     let disk = Arc::new(TestDisk { inner, runtime: runtime.clone(), state: Mutex::default() });
     simulation.block_on(async {
         let store = Arc::new(TestStore::new(runtime.clone()));
-        let cache = ObjectCache::open(runtime.clone(), disk.clone(), CACHE_BYTES).await;
+        let cache = ObjectCache::open(runtime.clone(), disk.clone(), capacity_bytes).await;
         let engine = SnapshotEngine::with_cache(
             runtime.clone(),
             store.clone(),
@@ -362,8 +366,11 @@ fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
             let keys = host.fixture.engine.read_references(session.saved.as_ref().unwrap()).await;
             let (packs, manifests): (Vec<_>, Vec<_>) =
                 keys.unwrap().into_iter().partition(|key| key.ends_with(".pack"));
-            let retentions = [Retention::Predicted].into_iter().chain([Retention::Ordinary; 3]);
-            host.cache.record_snapshot(&manifests[0], packs.into_iter().zip(retentions));
+            host.cache.record_snapshot(
+                &manifests[0],
+                packs.iter().cloned(),
+                packs[..1].iter().cloned(),
+            );
             sessions.push(session);
         }
         host.cache.mark_superseded(&[sessions[2].name.clone()]);
@@ -381,4 +388,60 @@ fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
         evict_bytes(session_bytes * 7 / 8).await;
         assert_eq!(count_files(), [2, 4, 0]);
     });
+}
+
+/// Returns the bytes that a session of `save_session` takes in the cache.
+fn measure_session_bytes() -> u64 {
+    let mut byte_count = 0;
+    run_cache_test(async |host| {
+        host.save_session("a").await;
+        byte_count = host.cache.get_used_bytes();
+    });
+    byte_count
+}
+
+#[test]
+fn scrub_reads_only_the_pins_that_the_cache_will_evict_next() {
+    run_test_with_capacity(measure_session_bytes() * 5 + 100, async |host| {
+        let engine = &host.fixture.engine;
+        let save_and_pin = async |name| {
+            let snapshot = host.save_session(name).await.saved.unwrap();
+            let (is_final, interrupted_upload) = (true, None);
+            let plan =
+                ReadBackPlan { snapshot, is_final, interrupted_upload, includes_own_packs: true };
+            engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
+        };
+        for name in ["a", "b", "c", "d"] {
+            save_and_pin(name).await;
+        }
+        assert!(engine.get_pinned_bytes() > host.cache.get_capacity_bytes() * 2 / 3);
+        assert!(engine.list_due_pins(false, 100).is_empty());
+
+        host.save_session("e").await;
+        host.cache.mark_superseded(&["c".parse().unwrap()]);
+        let pins = engine.list_due_pins(false, 100);
+        assert!((1..=4).contains(&pins.len()), "{pins:?}");
+        assert!(pins.iter().all(|pin| format!("{pin:?}").contains("/sessions/c/")), "{pins:?}");
+    });
+}
+
+#[test]
+fn uploads_compact_further_only_while_recent_sessions_overfill_the_cache() {
+    let session_bytes = measure_session_bytes();
+    for (idle_time, is_compacted) in [(SECOND, true), (SECOND * 600, false)] {
+        run_test_with_capacity(session_bytes * 4, async |host| {
+            for name in ["a", "b", "c"] {
+                host.save_session(name).await;
+            }
+            host.fixture.runtime.sleep(idle_time).await;
+            let mut session = host.save_session("d").await;
+            // The stored bytes reach 1.7 times the live ones.
+            for start in (0..4).map(|index| index * PAGES_PER_PACK) {
+                session.vm.write(Device::Memory, start..start + 22, 2);
+            }
+            let snapshot = host.fixture.save_session(&mut session, true).await;
+            assert_eq!(host.fixture.engine.stats().compacted_bytes > 0, is_compacted);
+            host.fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+        });
+    }
 }
