@@ -97,8 +97,7 @@ impl Scheduler {
                 hosts.push(ScoredHost { host, locality, penalty, load_cost, discount });
             }
         }
-        let last_host = session.get_last_host().and_then(|id| state.get_host(id));
-        if last_host.is_some_and(Host::is_draining) {
+        if is_leaving_drain(state, session) {
             let counts = hosts.iter().map(|scored| self.turnover.get_count(scored.host));
             let max_count = counts.max().unwrap_or(0);
             for scored in &mut hosts {
@@ -149,6 +148,10 @@ impl Scheduler {
     }
 }
 
+fn is_leaving_drain(state: &ClusterState, session: &Session) -> bool {
+    session.get_last_host().and_then(|id| state.get_host(id)).is_some_and(Host::is_draining)
+}
+
 /// Returns the first [`SAMPLE_LENGTH`] of `hosts` that pass `filter`, or fewer if most do not.
 pub(crate) fn take_sample<'a>(
     hosts: impl Iterator<Item = &'a Host>,
@@ -197,7 +200,9 @@ fn list_hosts<'a>(
                 is_eligible(host) && Tier::new(session, host) == tier
             })
         }));
-        // Spreads the commands in flight while all hosts are unhealthy.
+    }
+    // Spreads the commands in flight while all hosts are unhealthy, and finds a cache with little turnover.
+    if untried_host.is_none() || is_leaving_drain(state, session) {
         other_hosts.extend(take_sample(state.list_shuffled_hosts(seed), is_eligible));
     }
     hosts.extend(other_hosts.into_iter().map(|host| (host, Locality::None)));
