@@ -24,10 +24,13 @@ The figures are for each restore, and the CPU time includes the period's request
 |---|---|
 | Never install a cached pack | Not built. The VM would depend on its agent and its cache for days, no pack would be compacted, and a first minute that reads 240 MiB would have about 2,500 faults. |
 | Install at idle priority | Not built. It saves no CPU time, and a host whose guests use every core would never finish. |
-| **Install after 30 s, after 256 faults, or when the cache drops a pack** | The table above |
+| **Install after 30 s, after 128 faults, or when the cache drops a pack** | The table above |
 
 **Only a VM that ends within 30 s saves the CPU time.** The main job's periods last 3 s, so all of its VMs do. A session of the reference profile works for 38 s at the median:
 it pays as much as before, but after its first answer.
+
+The first minute pays for it. With `first_minute_factor = 10` and a limit of 256 faults, its reads took 910 ms at p50 instead of 627, with 327 faults instead of 98 and the same CPU time
+(13 returns each, test profile against release, load average about 120). The limit was then halved, and not measured again.
 
 Three things depended on the VM holding every page:
 
@@ -53,6 +56,8 @@ working set took 28, and 58 for the answer, with 19 faults of 1.5 ms. A fault's 
 | Cached disk pages are deferred even if predicted | The VM's one thread writes them, and a fault's install waited behind up to eight chunks |
 | Packs for a compaction wait 250 ms | The same |
 | Only a fault within 2 MiB of the previous one gets a read-ahead | After a fault of three frames, the next 512 KiB were rarely used |
+
+Together, under the method above, they lowered the installed bytes from 83 to 65 MiB and the CPU time from 1.44 to 1.31 s, and raised the faults from 17 to 24.
 
 The first version also split working sets that come from the store. `bulk_reads_back_off_under_a_request_limit_and_recover_without_it` then counted 17 refusals in 774 requests, against its bound of 2%.
 The cause was not traced. Downloads arrive too slowly to gain from more tasks, so they keep one.

@@ -25,7 +25,7 @@ use crate::{LoadScope, ObjectCache, PageLoader, RestoreError};
 
 /// The deferral ends at this many faults, which have stalled the guest for about 0.1 s. A changing first
 /// answer has fewer, and a guest that scans its data would have thousands more.
-const MAX_DEFERRED_FAULTS: u32 = 256;
+const MAX_DEFERRED_FAULTS: u32 = 128;
 /// Outlasts a first answer from the cache.
 const VICTIM_INSTALL_DELAY: Duration = Duration::from_millis(250);
 

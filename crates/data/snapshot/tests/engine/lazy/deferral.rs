@@ -86,7 +86,7 @@ fn many_faults_or_a_cache_eviction_end_the_deferral() {
             let engine = host.start_warm_engine().await;
             let (_, loader) = host.load_uncached_pages(&engine).await;
             if has_faults {
-                for _ in 0..256 {
+                for _ in 0..128 {
                     loader.serve_cached_fault(DEFERRED_FAULT).await.unwrap();
                 }
             } else {
