@@ -2,7 +2,6 @@
 """Record families of forks while faults occur, and check the record. See README.md."""
 
 import argparse
-import os
 import shutil
 import sys
 import threading
@@ -109,7 +108,6 @@ def run_clients(record: Record, options: argparse.Namespace) -> None:
 
 def check_families(options: argparse.Namespace) -> None:
     options.output_directory.mkdir()
-    os.environ.setdefault("SANDPLANE_EVICT_ON_DRAIN", "false")
     flags = f"{COORDINATOR_FLAGS} --deleted-retention 10s --pressure-idle-time {PRESSURE_IDLE_SECONDS}s"
     flags, host_flags = f"{flags} {options.coordinator_flags}", f"{HOST_FLAGS} {options.host_flags}"
     cells = [Cluster(3, flags, host_flags, proxy_nodes=True, proxy_store=True)]

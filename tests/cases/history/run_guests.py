@@ -3,7 +3,6 @@
 
 import argparse
 import itertools
-import os
 import random
 import shutil
 import sys
@@ -125,7 +124,6 @@ def run_clients(record: Record, options: argparse.Namespace) -> None:
 
 def check_guests(options: argparse.Namespace) -> None:
     options.output_directory.mkdir()
-    os.environ.setdefault("SANDPLANE_EVICT_ON_DRAIN", "false")
     links = {"proxy_nodes": True, "proxy_store": True}
     cluster = QemuCluster(3, "--rollback-policy automatic", "256MiB", coordinator_flags=COORDINATOR_FLAGS, **links)
     record = Record([cluster], options.output_directory)
