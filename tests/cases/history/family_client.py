@@ -114,7 +114,7 @@ class FamilyClient:
         """Return the start of the ids that belong to the cell of session."""
         if not self.record.routers:
             return "cell1-" * (len(self.record.cells) > 1)
-        return f"cell{self.call_api('GET', f'sessions/{session.id}/cell').json['cell']}-"
+        return f"cell{self.call_api('GET', f'cell/sessions/{session.id}').json['cell']}-"
 
     def write_event(self, kind: str, session: Session, **fields: Any) -> None:
         self.record.write_event(kind, session=get_stored_name(self.caller.tenant, session.id), **fields)
