@@ -12,7 +12,7 @@ use crate::script::{Script, create_config, run_script};
 
 const PRESSURE_IDLE_TIME: Duration = Duration::from_secs(5);
 
-fn create_tight_config(host_count: usize, max_vms: u32) -> ClusterConfig {
+pub(crate) fn create_tight_config(host_count: usize, max_vms: u32) -> ClusterConfig {
     let mut config = ClusterConfig { host_count, ..create_config() };
     config.capacity.max_vms = max_vms;
     config.pressure_idle_time = PRESSURE_IDLE_TIME;
@@ -25,7 +25,7 @@ impl Script {
         CreateSession { id: id.parse().unwrap(), ..self.build_create_request() }
     }
 
-    async fn create_other_session(&self, id: &str) {
+    pub(crate) async fn create_other_session(&self, id: &str) {
         self.client.create_session(&self.build_other_request(id)).await.unwrap();
     }
 
@@ -73,6 +73,24 @@ fn batch_session_is_evicted_before_an_interactive_one_that_was_used_earlier() {
         script.sleep(PRESSURE_IDLE_TIME * 2).await;
         script.create_other_session("a").await;
         assert_eq!(script.list_active_sessions(&["a", "batch", "s"]), ["a", "s"]);
+    });
+}
+
+#[test]
+fn request_does_not_wait_for_an_overdue_eviction() {
+    run_script(&create_tight_config(2, 1), &["EvictEarly"], async |script| {
+        script.sleep(Duration::from_secs(1)).await;
+        script.create_other_session("a").await;
+        script.save_checkpoint().await;
+        script.sleep(PRESSURE_IDLE_TIME * 2).await;
+        let vm = script.cluster.get_vms(1).get_vms().remove(0);
+        vm.set_captures_refused(true);
+        script.start_eviction().await;
+        let start = script.cluster.world().now();
+        script.create_other_session("b").await;
+        assert!(script.cluster.world().now() - start < Duration::from_secs(12));
+        assert_eq!(script.get_session().await.state, SessionState::Evicting);
+        vm.set_captures_refused(false);
     });
 }
 

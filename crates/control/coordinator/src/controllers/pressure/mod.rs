@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterState, Host, PlacementCommand, VmDemand};
+use sandplane_lifecycle::{ClusterState, Host, Instant, LogIndex, PlacementCommand, VmDemand};
 use sandplane_protocol::node::ListIdleVms;
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Notify;
@@ -32,6 +32,30 @@ const MAX_ROUND_DEMAND_COUNT: usize = 1024;
 const RESERVE_DIVISOR: u64 = 50;
 /// The reserve is kept until no request has queued and no VM was evicted early for this long.
 const RESERVE_PERIOD: Duration = Duration::from_secs(60);
+/// An eviction that lasts one to two times this long no longer counts as capacity that is about to be free.
+/// On a congested store, a VM with less to upload overtakes it.
+const OVERDUE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Tells the overdue evictions by the index of their assignments.
+#[derive(Default)]
+struct EvictionAges {
+    /// The assignments up to this index are at least [`OVERDUE_PERIOD`] old.
+    overdue_index: LogIndex,
+    /// The next value of `overdue_index`, and when it applies.
+    successor: Option<(LogIndex, Instant)>,
+}
+
+impl EvictionAges {
+    fn update(&mut self, state: &ClusterState, now: Instant) {
+        if let Some((index, _)) = self.successor.take_if(|(_, time)| *time <= now) {
+            self.overdue_index = index;
+        }
+        self.successor.get_or_insert_with(|| {
+            let index = state.hosts().map(Host::assignment_index).max().unwrap_or_default();
+            (index, now + OVERDUE_PERIOD)
+        });
+    }
+}
 
 /// A request's position in the queue. It keeps that if another request takes its capacity.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +120,7 @@ async fn admit_requests(cluster: &ClusterHandle, queue: &CapacityQueue) {
 
 async fn evict_unused_vms(cluster: &ClusterHandle, queue: &CapacityQueue) {
     // The latest unpinned request stands for the coming ones, until the deadline.
-    let mut reserve = None;
+    let (mut reserve, mut ages) = (None, EvictionAges::default());
     loop {
         let (demands, now) = (queue.list_demands(), cluster.runtime.now());
         let mut unpinned = demands.iter().filter(|(_, demand)| demand.pinned_host.is_none());
@@ -109,7 +133,8 @@ async fn evict_unused_vms(cluster: &ClusterHandle, queue: &CapacityQueue) {
             continue;
         }
         let reserve_demand = reserve.as_ref().map(|(demand, _)| demand);
-        if run_eviction_round(cluster, queue, &demands, reserve_demand).await {
+        cluster.read(|state| ages.update(state, now));
+        if run_eviction_round(cluster, queue, &demands, reserve_demand, ages.overdue_index).await {
             reserve.iter_mut().for_each(|(_, deadline)| *deadline = now + RESERVE_PERIOD);
         }
         cluster.runtime.timeout(EVICTION_INTERVAL, queue.eviction_signal.notified()).await.ok();
@@ -124,27 +149,33 @@ async fn run_eviction_round(
     queue: &CapacityQueue,
     demands: &[(Ticket, VmDemand)],
     reserve_demand: Option<&VmDemand>,
+    overdue_index: LogIndex,
 ) -> bool {
     let state = cluster.read(Clone::clone);
     let vm_count: u64 = state.hosts().map(Host::vm_count).sum();
     let reserve_count = MAX_ROUND_DEMAND_COUNT.min((vm_count / RESERVE_DIVISOR) as usize);
     let reserve = reserve_demand.into_iter().cycle().take(reserve_count);
-    let mut plan = CapacityPlan::new(&state, Host::predict_free_capacity);
-    let unmet: Vec<_> = (demands.iter().filter(|(_, demand)| !demand.is_outdated(&state)))
-        .map(|(ticket, demand)| (Some(*ticket), demand))
-        .chain(reserve.map(|demand| (None, demand)))
-        .filter(|(_, demand)| !plan.reserve_vm(demand))
+    let requests = || demands.iter().filter(|(_, demand)| !demand.is_outdated(&state));
+    let mut plan = CapacityPlan::new(&state, |host| host.predict_free_capacity(overdue_index));
+    let unmet: Vec<_> = (requests().map(|(_, demand)| demand).chain(reserve))
+        .filter(|demand| !plan.reserve_vm(demand))
         .collect();
+    if unmet.is_empty() {
+        return false;
+    }
     let min_idle_time = cluster.config.pressure_idle_time;
     let mut victims = Vec::new();
-    if !unmet.is_empty() && !min_idle_time.is_zero() {
-        let is_useful = |host: &Host| unmet.iter().any(|(_, demand)| demand.accepts_host(host));
+    if !min_idle_time.is_zero() {
+        let is_useful = |host: &Host| unmet.iter().any(|demand| demand.accepts_host(host));
         let candidates = list_idle_vms(cluster, &state, is_useful).await;
-        victims = plan.choose_victims(unmet.iter().map(|(_, demand)| *demand), candidates);
+        victims = plan.choose_victims(unmet.into_iter(), candidates);
     }
     if victims.is_empty() {
-        let mut entries = queue.entries.lock();
-        unmet.iter().flat_map(|(ticket, _)| ticket).for_each(|ticket| drop(entries.remove(ticket)));
+        // An overdue eviction is still worth waiting for.
+        let mut plan = CapacityPlan::new(&state, |host| host.predict_free_capacity(LogIndex(0)));
+        for (ticket, _) in requests().filter(|(_, demand)| !plan.reserve_vm(demand)) {
+            queue.entries.lock().remove(ticket);
+        }
         return false;
     }
     join_all(victims.into_iter().map(|Victim { session, .. }| {

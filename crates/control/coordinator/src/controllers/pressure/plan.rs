@@ -41,7 +41,7 @@ pub(super) struct CapacityPlan<'a> {
 impl<'a> CapacityPlan<'a> {
     pub(super) fn new(
         state: &'a ClusterState,
-        compute_capacity: fn(&Host) -> Option<FreeCapacity>,
+        compute_capacity: impl Fn(&Host) -> Option<FreeCapacity>,
     ) -> Self {
         let hosts = state
             .hosts()

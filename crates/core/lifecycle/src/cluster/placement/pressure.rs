@@ -8,7 +8,7 @@ use sandplane_testpoint::record_coverage;
 use crate::cluster::session::Eviction;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, Command, Epoch, Host, HostId, HostState, Intent, Refusal, Session,
+    ClusterState, Command, Epoch, Host, HostId, HostState, Intent, LogIndex, Refusal, Session,
     SessionCommand, SessionId, SessionState, VmSize,
 };
 
@@ -83,12 +83,13 @@ impl Host {
     }
 
     /// Like [`Self::compute_free_capacity`], once its evictions have ended. Those of an unhealthy host
-    /// may not end, and do not count.
-    pub fn predict_free_capacity(&self) -> Option<FreeCapacity> {
-        let leaving_vms = self.assignments.values().filter(|(_, assignment)| {
+    /// may not end, and do not count. Nor do those whose assignment has not changed after `overdue_index`.
+    pub fn predict_free_capacity(&self, overdue_index: LogIndex) -> Option<FreeCapacity> {
+        let leaving_vms = self.assignments.values().filter(|(index, assignment)| {
             matches!(assignment.intent, Intent::Evict { .. } | Intent::Retire)
                 && assignment.incarnation == self.incarnation
                 && self.faults.is_empty()
+                && *index > overdue_index
         });
         let free = self.compute_free_capacity()?;
         Some(leaving_vms.fold(free, |free, (_, assignment)| free.release_vm(assignment.size)))
