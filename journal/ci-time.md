@@ -43,3 +43,19 @@ The builds end after 3 minutes, and the other steps after 16, so it starts after
 | `--stop-after`, as CI once did | Rejected: it omits the settling, audit and leak checks |
 | The files as they are | Rejected. Any change of simulated code draws new samples, and a time or a missed cold resume exceeds its bound on about one seed in ten. `fleet-roll` would also repeat the README's detailed run. |
 | **The files without those bounds** | Chosen. The promises, settling, audit, leaks, watched VMs, the size of each failure and the totals of misses remain. |
+
+## Back under 20 minutes
+
+A run took 28 minutes, of which the full-size `fleet-roll` had 25, at the lowest priority. It has 110 million events of about 10 µs each.
+Counted by task, at the end of its warm-up: page loaders and their cache writes and installs 39%, VM tasks and uploads 11%, Raft with `apply` and the monitor 11%, request handlers 10%.
+There is no polling or scan among them: the events are those of restores and of the checkpoints that `max_unsaved_age` adds.
+
+| Change | Result |
+|---|---|
+| Collect mimalloc's heap every 1,000,000 slow allocations instead of every 10,000 | The collection was 0.6% of a profile at 1.8 GB and 12 to 14% at 7 GB, because it visits every page |
+| A hash table for the simulated store's reads; keys built by `concat` | Those functions had 1.7% and about 3% of the profile. Not timed. |
+| The fleet starts after the release build, at the normal priority; two groups of test binaries; the cases do not wait for the README's simulation | Not timed alone |
+| The drain's scrub in the elevated queue, since the run waits for `drained` | Rejected. The reduced run ends after 489 simulated seconds instead of 609, with 11% fewer events, but the p99 of returns rises from 0.53 s to 0.77 and 1.0 s. |
+| The monitor's restore of each saved snapshot | Kept. It is 11% of the profile, and is the check of the first promise. |
+
+The rest of the profile is flat: no other function has 2% apart from `malloc`, `memcmp` and `memmove`. Thirty minutes of a full cell in five would need several threads, or a model of restores in place of the real engine.

@@ -26,5 +26,6 @@ A restored VM now waits for the verdict on such a report, so version 5 has no re
 - A cached template is not pinned. If its damage in the store stays unreported until every cache has dropped it, the session is as
   corrupt as the template's idle sessions.
 - A reported exit and `fleet confirm-lost` skip the verification. After a false confirmation, the VM can have been the only intact copy.
-- These reads do not wait for the bulk window, so many rollbacks at once can fill the store's link.
+- These reads do not wait for the bulk window, so many rollbacks at once can fill the store's link. In the elevated queue of that window, the reduced `zone-loss` still had a cold p99 of 1.2 s
+  (1.5 s on a slightly earlier build without it), so that was not kept.
 - `swarm` checks `rollback_to_damaged_snapshot`, but did not catch its planted bug in 200 seeds. A scripted test does.
