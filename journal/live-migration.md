@@ -55,7 +55,7 @@ The moved VMs take the free slots of the other 27 hosts, and the store cannot ta
 | Migration, 96 slots | 0.10 s (0.15) | 0.15 s | 0 | 14 s |
 
 The slow samples are probably periods that start late because their session's previous one waited for a slot, since a latency counts from the schedule. They were not traced individually.
-The default stays. Its cost is the second row's median: a nearly full fleet fills sooner, because a drain keeps no slots free for resumes.
+A drain now [keeps slots free for resumes](drain-capacity.md).
 
 ### `fleet-roll-full` does not test migration
 
@@ -63,7 +63,7 @@ It did not hang in the 1,000 s of load that were run, which took 67 s and missed
 
 But nearly all its migrations stall: 600 s of load had 2,070 request timeouts and 453 `MigrationStalled` reports, and three transfers completed. The reports of `Departing` end about 500 s after the drain.
 The likely cause is the scaling. A read is limited to 1 MiB of unscaled pages, and a simulated page of 8 bytes is charged as 32 MiB. So a VM's 12 GiB are one read of
-3,072 bytes, which exceeds the request timeout of 20 s. That limit must scale with the pages before this scenario can judge drains of large VMs. The slowest return to a running VM, 8.4 s, was not traced.
+3,072 bytes, which exceeds the request timeout of 20 s. That limit [now scales](drain-capacity.md#migrations-that-stalled-at-scale). The slowest return to a running VM, 8.4 s, was not traced.
 
 ## Measurements
 

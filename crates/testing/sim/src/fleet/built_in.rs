@@ -13,6 +13,7 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "fleet-roll",
     "fleet-roll-congested",
     "fleet-roll-full",
+    "fleet-roll-migrating",
     "heartbeat-partition",
     "heartbeat-partition-dead-hosts",
     "heartbeat-partition-one-way",

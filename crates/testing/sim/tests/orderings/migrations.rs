@@ -13,6 +13,7 @@ use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::{ClusterConfig, Node};
 
 use crate::host_disks::list_packs;
+use crate::pressure::create_tight_config;
 use crate::script::{FIRST_HOST, Script, create_config, run_script, run_script_with_bug};
 
 const DESTINATION: Node = Node::Host(2);
@@ -225,6 +226,27 @@ fn drain_migrates_a_busy_vm_without_saving_it() {
         let session = script.get_session().await;
         assert_eq!((session.state, session.saved_snapshot), (SessionState::Active, None));
         script.check_contents(1).await;
+    });
+}
+
+#[test]
+fn drain_leaves_slots_to_resumes_and_evicts_two_busy_vms_at_a_time() {
+    let config = ClusterConfig { migrates_vms: true, ..create_tight_config(2, 8) };
+    run_script(&config, &["Departing { is_busy: true }"], async |script| {
+        for number in 1..12 {
+            script.create_other_session(&format!("a{number}")).await;
+        }
+        let count_vms = |host| script.cluster.get_vms(host).get_vms().len();
+        assert_eq!([1, 2].map(count_vms), [6, 6]);
+        script.set_store_blocked(FIRST_HOST, true);
+        script.cluster.set_draining(1, true).await;
+        script.sleep(Duration::from_secs(3)).await;
+        let evicting_count =
+            script.cluster.read_committed_state(|it| it.count_sessions(SessionState::Evicting));
+        assert_eq!((count_vms(2), evicting_count), (7, 2));
+        script.set_store_blocked(FIRST_HOST, false);
+        script.wait_for_drain().await;
+        assert_eq!(count_vms(2), 7);
     });
 }
 

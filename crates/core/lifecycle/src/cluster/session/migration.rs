@@ -10,13 +10,21 @@ use super::fields::SessionExtension;
 use super::{Eviction, Placement};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Candidate, ClusterState, Epoch, Host, HostId, HostState, Integrity, LogIndex, MigrationVms,
-    Refusal, RestoreFailure, RestoreFailureKind, Session, SessionId, SessionState, VmId,
-    truncate_message,
+    Candidate, ClusterState, Epoch, Host, HostId, HostState, Integrity, Intent, LogIndex,
+    MigrationVms, Refusal, RestoreFailure, RestoreFailureKind, Session, SessionId, SessionState,
+    VmId, VmSize, truncate_message,
 };
 
 /// A drain migrates this many VMs of a host at a time. More would share its link with each freeze.
 const MAX_DRAIN_MIGRATIONS: usize = 8;
+
+/// A drain's migration leaves its destination's capacity divided by this to resumes.
+const RESUME_RESERVE_DIVISOR: u64 = 8;
+/// The same while the destination evicts a VM. On a congested store most hosts do, and free slots slowly.
+const EVICTING_RESERVE_DIVISOR: u64 = 4;
+/// A busy VM without a destination is evicted only while its host has fewer drain evictions. They share the
+/// store with those that free slots for resumes.
+const MAX_FALLBACK_EVICTIONS: usize = 2;
 
 /// Part of a session's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -103,6 +111,29 @@ impl Session {
     }
 }
 
+impl Host {
+    /// Returns whether one more VM of `size` fits beside the reserve for resumes. That is rounded down to
+    /// whole VMs, so a small host has none.
+    fn has_capacity_beyond_reserve(&self, size: VmSize) -> bool {
+        let ((vm_count, used), capacity) = (self.compute_usage(), self.capacity);
+        let is_evicting = (self.assignments.values())
+            .any(|(_, assignment)| matches!(assignment.intent, Intent::Evict { .. }));
+        let divisor = if is_evicting { EVICTING_RESERVE_DIVISOR } else { RESUME_RESERVE_DIVISOR };
+        [
+            (vm_count, capacity.max_vms.into(), 1),
+            (used.memory_bytes, capacity.memory_bytes, size.memory_bytes),
+            (used.disk_bytes, capacity.disk_bytes, size.disk_bytes),
+        ]
+        .into_iter()
+        .all(|(used, limit, size): (u64, u64, u64)| {
+            limit
+                .saturating_sub(used)
+                .checked_div(size)
+                .is_none_or(|free_count| free_count > limit / size / divisor)
+        })
+    }
+}
+
 impl ClusterState {
     /// Returns the reason for which the activated VM of `session` cannot migrate.
     fn check_migration_source(&self, session: &Session) -> Result<(), String> {
@@ -142,6 +173,15 @@ impl ClusterState {
         }
     }
 
+    /// Returns whether a busy VM without a destination keeps serving on `source`, which repeats its report.
+    fn should_delay_departure(&self, source: &Host) -> bool {
+        let assignments = source.assignments.values();
+        let evictions = assignments.filter(|(_, assignment)| assignment.is_drain);
+        evictions.count() >= MAX_FALLBACK_EVICTIONS
+            && source.get_inventory().is_some_and(|inventory| !inventory.is_shutting_down)
+            && self.hosts().any(|host| host.state() == HostState::Ready)
+    }
+
     /// Returns `pinned_host`, or else a healthy host other than that of `session`.
     fn choose_destination(
         &self,
@@ -152,7 +192,12 @@ impl ClusterState {
         if let Some(id) = pinned_host {
             return self.get_host(id).filter(|host| host.can_start(session));
         }
-        let is_eligible = |host: &Host| Some(&host.id) != session.host() && host.faults.is_empty();
+        let is_drain = session.extension().migration.is_departure_requested;
+        let is_eligible = |host: &Host| {
+            Some(&host.id) != session.host()
+                && host.faults.is_empty()
+                && (!is_drain || host.has_capacity_beyond_reserve(session.spec.size))
+        };
         let candidates = candidates.iter().filter(|candidate| {
             candidate.host.as_ref().and_then(|id| self.get_host(id)).is_some_and(is_eligible)
         });
@@ -231,17 +276,20 @@ impl Transaction<'_> {
         candidates: &[Candidate],
     ) {
         let fields = &session.extension().migration;
-        let Some(host) =
-            session.host().filter(|_| fields.is_departure_requested && fields.current.is_none())
+        let Some(host) = session
+            .host()
+            .cloned()
+            .filter(|_| fields.is_departure_requested && fields.current.is_none())
         else {
             return;
         };
         if is_busy && self.state.check_migration_source(session).is_ok() {
-            let assignments = self.state.hosts[host].assignments.values();
+            let assignments = self.state.hosts[&host].assignments.values();
             let sources = assignments
                 .filter(|(_, assignment)| assignment.get_migration_destination().is_some());
             if sources.count() >= MAX_DRAIN_MIGRATIONS
                 || self.start_migration(session, None, candidates).is_ok()
+                || self.state.should_delay_departure(&self.state.hosts[&host])
             {
                 return;
             }
