@@ -1,6 +1,7 @@
 //! Evictions that leave damaged inherited packs to the pins of their host.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 
 use sandplane_client::Device;
@@ -29,7 +30,8 @@ async fn evict_with_damaged_pack(cluster: &TestCluster) -> (Sandbox, PathBuf, Ve
     .await;
     let mut damaged = original.clone();
     damaged[length as usize / 2] ^= 1;
-    fs::write(&path, &damaged).unwrap();
+    // A hedged checkpoint can still list the pack, and would rewrite it if the file were truncated meanwhile.
+    fs::File::options().write(true).open(&path).unwrap().write_all(&damaged).unwrap();
     sandbox.write(Device::Disk, 0, 100).await;
     sandbox.evict().await;
     assert!(fs::read(&path).unwrap() == damaged, "the eviction has replaced the pack");
