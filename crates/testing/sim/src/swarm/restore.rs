@@ -367,7 +367,14 @@ async fn resume_recovered_sessions(cluster: &Cluster, client: &Client) {
                     async || accept_rollback(client, &client.get_session(&session.id).await?).await;
                 match resume().await {
                     // A VM that an earlier fault has damaged can exit first, which needs a new consent.
-                    Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => resume().await,
+                    Err(error)
+                        if matches!(
+                            error.code(),
+                            Some(ErrorCode::StaleEpoch | ErrorCode::RollbackRequired)
+                        ) =>
+                    {
+                        resume().await
+                    }
                     result => result,
                 }?;
                 record_coverage("recovered_session_resumed");
