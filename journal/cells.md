@@ -31,14 +31,27 @@ Three cases were found by reading, before any test failed:
 - Replicas that lose their disks form a new cluster at the same URLs, which owns every id. Each routed request names its cluster.
 
 A recovery from the archive keeps R40 because an export waits until the members are archived. A backup can be older, so an imported cell creates nothing until it has the members of the others.
+That did not cover a backup that knew of no other cell: it owned every id. A header from the router would miss direct requests, and would not tell `cell sync` whom to ask. So a cell writes its members to the bucket
+before it confirms a change of them, and an import reads them. The record is beside the counter floors, so other clusters' imports send no further request.
 
 ## Forks and snapshots
 
 A fork shares its parent's objects, so it stays in that cell. Reserving each chosen id at its owner would allow any id, for two more archived commits, a dependency on every cell, and a
 directory entry that a tenant could add without a quota. Instead an id can name its cell, and a wrong one is refused with the prefix to use.
 
-Snapshot names are reused, so they do not fit a permanent owner. The router looks in all cells before it creates one. A second check after the create would exclude two successes, but two
-concurrent replacements could then delete each other's snapshot. Keeping both and refusing the name loses nothing.
+Snapshot names are reused, so they do not fit a permanent owner.
+
+| Option | Result |
+|---|---|
+| Look in all cells, then create | The first version. Two simultaneous requests both succeeded at the first try in the simulator, and the name then gave 409. |
+| Look again after the create, and withdraw | Rejected without building it. A hedged attempt can confirm the snapshot that the other attempt then withdraws, and two replacements can delete each other's. |
+| A lock in cell 1 | Needs a timeout for a router that crashes, and then a fence anyway. |
+| A fence for the name in each cell | Chosen. A router reads the fence of its cell, advances the others', looks, and creates if the first is unchanged. Nothing is withdrawn or expires. It costs an archived commit in each other cell, and both requests can fail and be retried. Each tenant's names share 4,096 fences. |
+
+A generation was a log index, which two cells share: a late delete removed a later snapshot in another cell. Routers now put the cell into its high bits.
+
+The id for an E2B idempotency key names the cell of its snapshot, so a repeat made a second sandbox after the name had moved. The adapter now looks for the id of every cell before the create, and
+for the others again before it completes the sandbox. That is about 2N reads and needs all cells. A record of the key in one cell would need only two, but also a quota and a retention.
 
 ## The router does not hedge
 
@@ -49,6 +62,9 @@ it could not connect, and rotates among the healthy ones, so that the client's o
 
 Cell 1 decides, and a copy compares until it finds no difference, so racing or interrupted copies converge. Sending one request to all cells does not: generations differ between cells, and
 two updates can arrive in different orders. Dividing a quota by the number of cells would refuse a tenant whose forks all lie in one, so each cell enforces all of it.
+
+Two faults of `cell sync` were found by reading. A revocation that only cell 3 had reached cell 1 after cell 2 was compared, so there is a second pass. And after an import of cell 1 it revoked
+the later keys in all cells, for good, so cell 1 first takes them from the cells that were not imported.
 
 ## Runs
 

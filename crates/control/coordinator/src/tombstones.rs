@@ -63,7 +63,10 @@ pub(crate) async fn mark_lender(node: &Node, id: &SessionId) -> Result<(), ApiEr
     engine.mark_lender(id).await.map_err(|error| to_error(&error))
 }
 
-async fn check_store_with_timeout(node: &Node, engine: &SnapshotEngine) -> Result<(), ApiError> {
+pub(crate) async fn check_store_with_timeout(
+    node: &Node,
+    engine: &SnapshotEngine,
+) -> Result<(), ApiError> {
     let check = node.runtime.timeout(CHALLENGE_TIMEOUT, check_replica_store(node, engine));
     let result = check.await.map_err(|it| ErrorCode::Unavailable.with_message(it))?;
     result.map_err(|it| ErrorCode::Unavailable.with_message(it))

@@ -55,7 +55,9 @@ fn reject_unknown_name(name: &TaggedName) -> E2bError {
     ErrorCode::NotFound.with_message(format_args!("template {name} does not exist")).into()
 }
 
-fn ignore_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+pub(crate) fn ignore_not_found<T>(
+    result: Result<T, ClientError>,
+) -> Result<Option<T>, ClientError> {
     match result {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
         result => result.map(Some),

@@ -1,18 +1,32 @@
 //! The sandbox that an `Idempotency-Key` names.
 
+use futures::future::try_join_all;
 use sandplane_client::Client;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::Session;
 
 use crate::Adapter;
+use crate::catalog::ignore_not_found;
 use crate::credentials::SigningKey;
 use crate::error::E2bError;
 use crate::options::CreateOptions;
+use crate::sandbox::is_incomplete;
 
 /// What two requests for the same sandbox have in common.
 pub(crate) struct CreateIdentity {
     pub(crate) id: SessionId,
     pub(crate) options_hash: String,
+    /// Whether an earlier request has created session `id`.
+    pub(crate) is_repeat: bool,
+    /// The other ids that the key can name in a region. The cell of the template's snapshot selects one.
+    alternative_ids: Vec<SessionId>,
+}
+
+impl CreateIdentity {
+    fn new(id: SessionId, options_hash: String) -> Self {
+        Self { id, options_hash, is_repeat: false, alternative_ids: Vec::new() }
+    }
 }
 
 impl Adapter {
@@ -33,25 +47,61 @@ impl Adapter {
         };
         let Some(idempotency_key) = idempotency_key else {
             let id = self.client.generate_session_id_in(snapshot_cell.or(cluster.cell));
-            return Ok(CreateIdentity { id, options_hash: hash_options(api_signing_key) });
+            return Ok(CreateIdentity::new(id, hash_options(api_signing_key)));
         };
-        let derive_identity = |key: &SigningKey, cell| CreateIdentity {
-            id: Client::format_session_id(cell, &key.sign_message("id", idempotency_key)),
-            options_hash: hash_options(key),
+        let derive_id = |key: &SigningKey, cell| {
+            Client::format_session_id(cell, &key.sign_message("id", idempotency_key))
         };
-        let region_id = cluster.region.unwrap_or(cluster.id);
-        let region_key = SigningKey::new("sandplane e2b idempotency v1", region_id.as_str());
-        // The sandboxes of earlier releases have an identity that derives from the API key. One from a snapshot
-        // names no cell if it is older than the region.
-        let earlier_keys = [Some(api_signing_key), snapshot_cell.map(|_| &region_key)];
-        for key in earlier_keys {
-            let Some(identity) = key.map(|key| derive_identity(key, None)) else { continue };
-            match self.client.get_session(&identity.id).await {
-                Ok(_) => return Ok(identity),
-                Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
-                Err(error) => return Err(error.into()),
-            }
+        // The sandboxes of earlier releases have an identity that derives from the API key.
+        let earlier_id = derive_id(api_signing_key, None);
+        if ignore_not_found(self.client.get_session(&earlier_id).await)?.is_some() {
+            return Ok(CreateIdentity::new(earlier_id, hash_options(api_signing_key)));
         }
-        Ok(derive_identity(&region_key, snapshot_cell))
+        let region_id = cluster.region.as_ref().unwrap_or(&cluster.id);
+        let key = SigningKey::new("sandplane e2b idempotency v1", region_id.as_str());
+        let mut identity = CreateIdentity::new(derive_id(&key, snapshot_cell), hash_options(&key));
+        if cluster.region.is_some() {
+            let region = self.client.get_cell().await?.region;
+            let cells = region.list_cells().map(|(number, _)| Some(number)).chain([None]);
+            let mut ids = Vec::from_iter(cells.map(|cell| derive_id(&key, cell)));
+            let sessions = self.list_existing_sessions(&ids).await?;
+            let get_rank =
+                |session: &Session| (is_incomplete(session), session.dead_reason.is_some());
+            if let Some(session) = sessions.into_iter().min_by_key(get_rank) {
+                (identity.id, identity.is_repeat) = (session.id, true);
+            }
+            ids.retain(|id| *id != identity.id);
+            identity.alternative_ids = ids;
+        }
+        Ok(identity)
+    }
+
+    async fn list_existing_sessions(&self, ids: &[SessionId]) -> Result<Vec<Session>, E2bError> {
+        let reads =
+            ids.iter().map(|id| async { ignore_not_found(self.client.get_session(id).await) });
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// Refuses to complete `session` if its key has another. Each request checks this after its create, so at
+    /// most one of two concurrent ones succeeds, even if they have selected different cells.
+    pub(crate) async fn require_unique_session(
+        &self,
+        identity: &CreateIdentity,
+        session: &Session,
+    ) -> Result<(), E2bError> {
+        if !is_incomplete(session) {
+            return Ok(());
+        }
+        let Some(other) = self.list_existing_sessions(&identity.alternative_ids).await?.pop()
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "concurrent requests with the Idempotency-Key have created the sandboxes {} and {}, because \
+             their template changed; repeat the request, and if this persists, kill both and use another key",
+            self.format_sandbox_id(&session.id),
+            self.format_sandbox_id(&other.id)
+        );
+        Err(ErrorCode::AlreadyExists.with_message(message).into())
     }
 }

@@ -221,6 +221,7 @@ impl Adapter {
         environment: &InitRequest,
     ) -> Result<Value, E2bError> {
         let (id, session) = (&identity.id, self.create_session(identity, options).await?);
+        self.require_unique_session(identity, &session).await?;
         let expiry = options.parse_expiry()?;
         let is_expiry_unset =
             session.expiry_generation == Default::default() && session.expiry != expiry;
@@ -249,7 +250,7 @@ impl Adapter {
     /// Creates session `id`, or returns the one that a request with the same options created.
     async fn create_session(
         &self,
-        CreateIdentity { id, options_hash }: &CreateIdentity,
+        CreateIdentity { id, options_hash, is_repeat, .. }: &CreateIdentity,
         options: &CreateOptions,
     ) -> Result<Session, E2bError> {
         let mut metadata = options.metadata.clone();
@@ -273,6 +274,13 @@ impl Adapter {
         };
         match self.create_from_source(&options.template, request).await {
             Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {}
+            // The template has been deleted, or its name has moved to another cell.
+            Err(error)
+                if *is_repeat
+                    && matches!(
+                        error.code(),
+                        Some(ErrorCode::NotFound | ErrorCode::Misdirected)
+                    ) => {}
             result => return Ok(result?),
         }
         let session = self.find_live_session(id).await?;

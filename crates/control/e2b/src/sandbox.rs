@@ -65,7 +65,7 @@ pub(crate) fn get_start_time(session: &Session) -> Timestamp {
 }
 
 /// Returns whether the create of `session` has yet to apply its environment and its timeout.
-fn is_incomplete(session: &Session) -> bool {
+pub(crate) fn is_incomplete(session: &Session) -> bool {
     session.metadata.contains_key(STAGED_CREATE_KEY)
         && session.idle_timeout_seconds.is_none()
         && session.idle_timeout_version == Generation::default()

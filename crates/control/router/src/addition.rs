@@ -8,7 +8,7 @@ use sandplane_client::{Client, ClientError, InvalidConfig};
 use sandplane_lifecycle::CellNumber;
 use sandplane_protocol::api::{CellMember, CellStep};
 
-use crate::replication::{copy_tags, copy_tenants};
+use crate::replication::{copy_tags, copy_tenants, recover_tenants};
 
 /// 4,096 ids of the greatest length fit into one request.
 const IMPORT_CHUNK_LENGTH: usize = 4096;
@@ -112,12 +112,16 @@ async fn synchronize_from(
 ) -> Result<(), AdditionError> {
     let cell = first.get_cell().await.map_err(name_cluster(first))?;
     let mut members = cell.region.clone();
-    // After an import, only the other cells know of those that were added since the backup.
+    // After an import, the other cells know of the tenants and keys that were added since the backup.
     for member in cell.region.members.iter().filter(|_| !cell.is_open).skip(1) {
         let client = first.with_urls(member.urls.clone())?;
-        let region = client.get_cell().await.map_err(name_cluster(&client))?.region;
-        if region.members.len() > members.members.len() {
-            members = region;
+        let other = client.get_cell().await.map_err(name_cluster(&client))?;
+        // One that was imported too can have revoked keys.
+        if other.is_open {
+            recover_tenants(first, &client).await.map_err(name_cluster(first))?;
+        }
+        if other.region.members.len() > members.members.len() {
+            members = other.region;
         }
     }
     // Unlike a read, this returns only archived members.
@@ -130,6 +134,10 @@ async fn synchronize_from(
         for source in cell.pending_imports {
             import_ids((source, &clients[usize::from(source.0) - 1]), (number, client)).await?;
         }
+    }
+    // The first cell may have learned of a revocation from a later cell than these.
+    for client in clients.iter().skip(1).rev().skip(1) {
+        copy_tenants(first, client).await.map_err(name_cluster(client))?;
     }
     Ok(())
 }

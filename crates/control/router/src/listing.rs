@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{RawQuery, State};
+use sandplane_lifecycle::CellNumber;
 use sandplane_protocol::ApiError;
+use sandplane_protocol::api::SnapshotList;
 use serde_json::{Value, json};
 
 use crate::message::BufferedRequest;
 use crate::region::Region;
+use crate::snapshots::convert_generation;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 
-/// Returns the first items of `pages`, each of which has one cell's first items after the same cursor. Items
+/// Returns the first items of `pages`, each of which has one cell's first items after the same cursor. Sessions
 /// stay JSON, so that they keep the fields of a later release.
 fn merge_pages(
     pages: Vec<Value>,
@@ -53,5 +56,11 @@ pub(crate) async fn list_snapshots(
     RawQuery(query): RawQuery,
     request: BufferedRequest,
 ) -> Result<Json<Value>, ApiError> {
-    Ok(merge_pages(region.read_all_cells(&request).await?, query, "snapshots", "name"))
+    let mut pages: Vec<SnapshotList> = region.read_all_cells(&request).await?;
+    for (page, cell) in pages.iter_mut().zip((1..).map(CellNumber)) {
+        for snapshot in &mut page.snapshots {
+            snapshot.generation = convert_generation(cell, snapshot.generation);
+        }
+    }
+    Ok(merge_pages(pages.iter().map(|page| json!(page)).collect(), query, "snapshots", "name"))
 }

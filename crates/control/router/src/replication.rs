@@ -83,6 +83,22 @@ pub(crate) async fn copy_tenants(source: &Client, target: &Client) -> Result<(),
     Ok(())
 }
 
+/// Gives `first`, which was imported from a backup, the tenants and keys that only `other` has. A copy would
+/// otherwise remove them for good. The keys that `first` has revoked stay revoked.
+pub(crate) async fn recover_tenants(first: &Client, other: &Client) -> Result<(), ClientError> {
+    for Tenant { name, quotas, .. } in other.list_tenants().await?.tenants {
+        if read_tenant(first, &name).await?.0.is_none() {
+            let settings = SetTenant { quotas, generation: Some(Default::default()) };
+            ignore_codes(first.set_tenant(&name, settings).await, &[ErrorCode::StaleEpoch])?;
+        }
+        for key in other.list_keys(&name).await?.keys {
+            let result = first.add_key(&name, &key.hash, &key.settings).await;
+            ignore_codes(result, &[ErrorCode::AlreadyExists])?;
+        }
+    }
+    Ok(())
+}
+
 type Tags = BTreeMap<(TemplateName, TemplateTag), u64>;
 
 async fn read_tags(client: &Client, is_private_only: bool) -> Result<Tags, ClientError> {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::IntoResponse;
 use futures::future::{join_all, try_join_all};
 use http::{HeaderMap, Method, StatusCode};
-use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName};
-use sandplane_protocol::api::{CreateSnapshot, DeleteSnapshot, Snapshot};
+use sandplane_lifecycle::{CellNumber, LogIndex, SessionId, SnapshotName};
+use sandplane_protocol::api::{CreateSnapshot, DeleteSnapshot, NameFence, Snapshot};
 use sandplane_protocol::json::{Checked, parse_json};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
@@ -16,7 +17,31 @@ use crate::cell::{Cell, Health};
 use crate::message::{BufferedRequest, ignore_not_found};
 use crate::region::Region;
 
+/// The snapshot has its cell's own generation.
 type LocatedSnapshot = (CellNumber, Snapshot);
+
+/// Leaves the generations of 64 cells exact in a double.
+const GENERATION_CELL_SHIFT: u32 = 46;
+
+/// Converts a generation of `cell` to the one that routers show, or back. Two cells' logs have the same
+/// indices, so a late delete could otherwise match a later snapshot in another cell.
+pub(crate) fn convert_generation(cell: CellNumber, generation: LogIndex) -> LogIndex {
+    LogIndex(generation.0 ^ (u64::from(cell.0 - 1) << GENERATION_CELL_SHIFT))
+}
+
+fn describe_snapshot((cell, snapshot): LocatedSnapshot) -> Json<Snapshot> {
+    Json(Snapshot { generation: convert_generation(cell, snapshot.generation), ..snapshot })
+}
+
+fn create_delete_request(
+    name: &SnapshotName,
+    generation: Option<LogIndex>,
+    headers: &HeaderMap,
+) -> BufferedRequest {
+    let query =
+        generation.map(|generation| format!("?generation={generation}")).unwrap_or_default();
+    BufferedRequest::new(Method::DELETE, format!("/v1/snapshots/{name}{query}"), headers)
+}
 
 async fn read_snapshot(
     cell: &Cell,
@@ -37,6 +62,31 @@ async fn list_holders(
     let cells = region.list_current_cells(headers).await?;
     let answers = try_join_all(cells.iter().map(|cell| read_snapshot(cell, name, headers))).await?;
     Ok(answers.into_iter().flatten().collect())
+}
+
+/// Returns the fence of `name` in `own_cell`, and the snapshots of all cells that have the name. While that
+/// fence is unchanged, no other cell creates another.
+///
+/// Each create reads its own cell's fence, then advances the others', and then reads their snapshots. So of two
+/// concurrent ones, at least one fails at its fence or finds the other's snapshot.
+async fn claim_name(
+    region: &Arc<Region>,
+    own_cell: &Cell,
+    name: &SnapshotName,
+    headers: &HeaderMap,
+) -> Result<(LogIndex, Vec<LocatedSnapshot>), ApiError> {
+    let request =
+        |method| BufferedRequest::new(method, format!("/v1/cell/snapshot-fences/{name}"), headers);
+    let NameFence { fence } = own_cell.exchange(&request(Method::GET)).await?.decode()?;
+    // The creates of a cell that is added later advance the fence after that read.
+    let cells = region.list_current_cells(headers).await?;
+    let answers = try_join_all(cells.iter().map(|cell| async {
+        if cell.number != own_cell.number {
+            cell.exchange(&request(Method::POST)).await?.require_success()?;
+        }
+        read_snapshot(cell, name, headers).await
+    }));
+    Ok((fence, answers.await?.into_iter().flatten().collect()))
 }
 
 /// Looks for `name` in the healthy cells. Only its absence needs the answers of all.
@@ -69,8 +119,7 @@ async fn delete_in_cell(
     (number, snapshot): &LocatedSnapshot,
     headers: &HeaderMap,
 ) -> Result<(), ApiError> {
-    let target = format!("/v1/snapshots/{}?generation={}", snapshot.name, snapshot.generation);
-    let request = BufferedRequest::new(Method::DELETE, target, headers);
+    let request = create_delete_request(&snapshot.name, Some(snapshot.generation), headers);
     match region.get_cell(*number)?.exchange(&request).await?.require_success() {
         // A later snapshot has the name.
         Err(error) if error.code == ErrorCode::StaleEpoch => Ok(()),
@@ -84,7 +133,7 @@ pub(crate) async fn get_snapshot(
     headers: HeaderMap,
 ) -> Result<Json<Snapshot>, ApiError> {
     let holder = find_snapshot(&region, &name, &headers).await?;
-    holder.map(|(_, snapshot)| Json(snapshot)).ok_or_else(|| describe_absence(&name))
+    holder.map(describe_snapshot).ok_or_else(|| describe_absence(&name))
 }
 
 pub(crate) async fn create_snapshot(
@@ -92,10 +141,10 @@ pub(crate) async fn create_snapshot(
     Checked(Path(id)): Checked<Path<SessionId>>,
     request: BufferedRequest,
 ) -> Result<Response, ApiError> {
-    let (CreateSnapshot { name, replace, .. }, headers) =
-        (parse_json(&request.body)?, &request.headers);
+    let (options, headers): (CreateSnapshot, _) = (parse_json(&request.body)?, &request.headers);
+    let (name, replace) = (options.name.clone(), options.replace);
     let cell = region.locate_session(&id, headers).await?;
-    let mut holders = list_holders(&region, &name, headers).await?;
+    let (fence, mut holders) = claim_name(&region, &cell, &name, headers).await?;
     let is_in_own_cell = holders.iter().any(|(number, _)| *number == cell.number);
     holders.retain(|(number, _)| *number != cell.number);
     if !replace && !is_in_own_cell && !holders.is_empty() {
@@ -103,7 +152,8 @@ pub(crate) async fn create_snapshot(
             "snapshot {name} already exists; delete it or choose another name"
         )));
     }
-    let response = cell.exchange(&request).await?;
+    let body = serde_json::json!(CreateSnapshot { name_fence: Some(fence), ..options }).to_string();
+    let response = cell.exchange(&BufferedRequest { body: body.into(), ..request.clone() }).await?;
     // A repeat deletes nothing: the other snapshot may be the later one, whose request deletes this one.
     if replace && response.get_status() == StatusCode::CREATED {
         let deletes = holders.iter().map(|holder| delete_in_cell(&region, holder, headers));
@@ -115,24 +165,32 @@ pub(crate) async fn create_snapshot(
             cell.number
         )));
     }
-    Ok(response.into())
+    if !response.get_status().is_success() {
+        return Ok(response.into());
+    }
+    Ok((response.get_status(), describe_snapshot((cell.number, response.decode()?)))
+        .into_response())
 }
 
 pub(crate) async fn delete_snapshot(
     State(region): State<Arc<Region>>,
     Checked(Path(name)): Checked<Path<SnapshotName>>,
     Checked(Query(query)): Checked<Query<DeleteSnapshot>>,
-    request: BufferedRequest,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    if let Some((number, _)) = find_snapshot(&region, &name, &request.headers).await? {
-        return Ok(region.get_cell(number)?.exchange(&request).await?.into());
+    let create_request = |number| {
+        let generation = query.generation.map(|generation| convert_generation(number, generation));
+        create_delete_request(&name, generation, &headers)
+    };
+    if let Some((number, _)) = find_snapshot(&region, &name, &headers).await? {
+        return Ok(region.get_cell(number)?.exchange(&create_request(number)).await?.into());
     }
     query.generation.ok_or_else(|| describe_absence(&name))?;
     // An earlier attempt may not be archived yet, and its cell is unknown.
     let cells = region.list_cells()?;
-    try_join_all(
-        cells.iter().map(|cell| async { cell.exchange(&request).await?.require_success() }),
-    )
+    try_join_all(cells.iter().map(|cell| async {
+        cell.exchange(&create_request(cell.number)).await?.require_success()
+    }))
     .await?;
-    Ok(axum::response::IntoResponse::into_response(StatusCode::NO_CONTENT))
+    Ok(StatusCode::NO_CONTENT.into_response())
 }

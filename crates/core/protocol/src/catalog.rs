@@ -55,12 +55,16 @@ pub struct CreateSnapshot {
     /// The session's expected epoch.
     #[schema(value_type = Option<u64>)]
     pub epoch: Option<Epoch>,
+    /// Set by a router: the expected fence of `name` in the session's cell. Any other gives 503.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub name_fence: Option<LogIndex>,
 }
 
 impl CreateSnapshot {
     /// Returns a request for a snapshot with the unused `name`.
     pub fn new(name: SnapshotName) -> Self {
-        Self { name, replace: false, request_id: None, epoch: None }
+        Self { name, replace: false, request_id: None, epoch: None, name_fence: None }
     }
 }
 

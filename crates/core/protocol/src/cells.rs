@@ -117,3 +117,11 @@ pub struct SessionCell {
     /// Whether `cell` is only the one to ask next. A router answers with `false`.
     pub is_referral: bool,
 }
+
+/// Response of `GET` and `POST /v1/cell/snapshot-fences/{name}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NameFence {
+    /// Changes whenever another cell is about to create a snapshot with the name.
+    #[schema(value_type = u64)]
+    pub fence: LogIndex,
+}

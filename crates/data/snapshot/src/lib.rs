@@ -19,6 +19,7 @@ mod peer_server;
 mod pinning;
 mod read;
 mod read_back;
+mod region_records;
 mod restore;
 mod scrub;
 mod stats;
@@ -40,6 +41,7 @@ pub use format::keys::{UnlistedName, check_listable_name, format_session_prefix}
 pub use format::pack::{count_pack_pages, measure_pack_range};
 pub use read::{Peer, PeerClient};
 pub use read_back::ReadBackProgress;
+pub use region_records::RegionRecordKey;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
 };

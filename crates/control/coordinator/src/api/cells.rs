@@ -7,6 +7,7 @@ use axum::extract::{Path, State};
 use http::HeaderMap;
 use sandplane_lifecycle::{
     CellCommand, CellMember, CellNumber, ClusterState, SessionId, SessionLocation, SessionState,
+    SnapshotName,
 };
 use sandplane_protocol::api::{CLUSTER_HEADER, CellStep};
 use sandplane_protocol::json::{Checked, JsonBody};
@@ -19,7 +20,7 @@ use super::scope::qualify_name;
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::{ARCHIVE_TIMEOUT, get_cluster_id};
 use crate::node::Node;
-use crate::tombstones::list_tombstones;
+use crate::tombstones::{check_store_with_timeout, list_tombstones};
 
 /// The usual length of a session id.
 const ID_BYTES: u64 = 34;
@@ -54,6 +55,18 @@ async fn read_archived_region(node: &Node) -> Result<ClusterState, ApiError> {
     Ok(state)
 }
 
+/// Writes the region of `state` to the store, where the import of an earlier backup finds it.
+async fn record_region(node: &Node, state: &ClusterState) -> Result<(), ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable
+            .with_message(format_args!("cannot record the region in the object store: {cause}"))
+    };
+    let Some(id) = state.get_region_id() else { return Ok(()) };
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    check_store_with_timeout(node, engine).await.map_err(|error| to_error(&error))?;
+    engine.write_region_record(id, state.get_region()).await.map_err(|error| to_error(&error))
+}
+
 /// Get the cluster's number in its region, and the region's cells.
 #[utoipa::path(
     get, path = "/v1/cell",
@@ -72,6 +85,7 @@ pub(super) async fn apply_step(
     State(node): State<Arc<Node>>,
     JsonBody(step): JsonBody<CellStep>,
 ) -> Result<Json<api::Cell>, ApiError> {
+    let is_import = matches!(step, CellStep::ImportIds { .. } | CellStep::FinishImport(_));
     let command = match step {
         CellStep::Reserve(region_id) => CellCommand::Reserve(region_id),
         CellStep::AddMember(api::CellMember { cluster, urls }) => {
@@ -82,7 +96,12 @@ pub(super) async fn apply_step(
         CellStep::FinishImport(source) => CellCommand::FinishImport(source),
     };
     commit(&node, command).await?;
-    describe_cell(&read_archived_region(&node).await?).map(Json)
+    let state = read_archived_region(&node).await?;
+    // No later step depends on this one before the reply.
+    if !is_import {
+        record_region(&node, &state).await?;
+    }
+    describe_cell(&state).map(Json)
 }
 
 /// List the used session ids that a later cell takes from this one, deleted ones included.
@@ -123,4 +142,30 @@ pub(super) async fn locate_session(
         None => (None, false),
     };
     Ok(Json(api::SessionCell { cell, is_referral }))
+}
+
+/// Get the `name_fence` with which a router creates a snapshot in this cell.
+#[utoipa::path(
+    get, path = "/v1/cell/snapshot-fences/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "The fence", body = api::NameFence), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn get_name_fence(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<SnapshotName>>,
+) -> Result<Json<api::NameFence>, ApiError> {
+    let name = qualify_name(&name)?;
+    Ok(Json(api::NameFence { fence: read_recovered_state(&node).await?.get_name_fence(&name) }))
+}
+
+/// Advance the fence of a name, before a router creates a snapshot with it in another cell.
+#[utoipa::path(
+    post, path = "/v1/cell/snapshot-fences/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "The new fence", body = api::NameFence), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn advance_name_fence(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<SnapshotName>>,
+) -> Result<Json<api::NameFence>, ApiError> {
+    let accepted = commit(&node, CellCommand::FenceSnapshotName(qualify_name(&name)?)).await?;
+    Ok(Json(api::NameFence { fence: accepted.index }))
 }

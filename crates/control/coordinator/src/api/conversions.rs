@@ -51,6 +51,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::AwaitingVm(_)
         | Refusal::AwaitingFormerLeases
         | Refusal::AwaitingRegion
+        | Refusal::SnapshotNameFenced
         | Refusal::AwaitingVerification
         | Refusal::Recovering => ErrorCode::Unavailable,
     };

@@ -70,6 +70,7 @@ use crate::node::Node;
         tenants::get_own_tenant, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
         tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
         cells::get_cell, cells::apply_step, cells::export_ids, cells::locate_session,
+        cells::get_name_fence, cells::advance_name_fence,
     )
 )]
 struct ApiDocument;
@@ -95,6 +96,10 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
         .route("/v1/cell/sessions/{id}", get(cells::locate_session))
+        .route(
+            "/v1/cell/snapshot-fences/{name}",
+            get(cells::get_name_fence).post(cells::advance_name_fence),
+        )
         .route("/v1/sessions/{id}/evict", post(sessions::evict_session))
         .route("/v1/sessions/{id}/idle-timeout", post(sessions::set_idle_timeout))
         .route("/v1/sessions/{id}/max-unsaved-age", post(sessions::set_max_unsaved_age))

@@ -35,7 +35,7 @@ pub(super) async fn create_snapshot(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::CreateSnapshot>,
 ) -> Result<(StatusCode, Json<api::Snapshot>), ApiError> {
-    let api::CreateSnapshot { name, replace, request_id, epoch } = request;
+    let api::CreateSnapshot { name, replace, request_id, epoch, name_fence } = request;
     let name = qualify_name(&name)?;
     let request_id = request_id.unwrap_or_else(|| CallId(node.runtime.random_u64()));
     let request_id = qualify_request_id(request_id, &id.get_tenant());
@@ -44,9 +44,14 @@ pub(super) async fn create_snapshot(
     let mut is_new = false;
     if !is_repeat.map_err(to_api_error)? {
         let point = save_for_entry(&node, &id, epoch).await?;
-        let command =
-            CatalogCommand::CreateSnapshot { point, name: name.clone(), request_id, replace }
-                .into();
+        let command = CatalogCommand::CreateSnapshot {
+            point,
+            name: name.clone(),
+            request_id,
+            replace,
+            name_fence,
+        }
+        .into();
         let outcome = node.propose_with_timeout(command, ARCHIVE_TIMEOUT, || {}).await?;
         is_new = outcome.map_err(to_entry_error)?.is_new;
     }

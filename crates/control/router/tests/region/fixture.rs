@@ -18,7 +18,9 @@ use sandplane_protocol::Token;
 use sandplane_protocol::api::CreateSession;
 use sandplane_router::{AdditionError, RouterConfig, add_cells, create_router, synchronize_cells};
 use sandplane_runtime::Runtime;
-use sandplane_runtime_sim::{Machine, MachineConfig, Process, SimStore, StoreConfig, World};
+use sandplane_runtime_sim::{
+    Machine, MachineConfig, Process, SimStore, Simulation, StoreConfig, World,
+};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const MAX_CELL_REQUESTS: usize = 32;
@@ -34,6 +36,12 @@ pub(crate) fn create_request(id: &SessionId) -> CreateSession {
         disk_bytes: Some(4096),
         ..CreateSession::new(id.clone())
     }
+}
+
+pub(crate) fn run_test(cluster_count: usize, test: impl AsyncFnOnce(&Fixture)) {
+    let simulation = Simulation::new(0);
+    simulation
+        .block_on(async { test(&Fixture::start(simulation.world(), cluster_count).await).await });
 }
 
 pub(crate) struct Cluster {
@@ -231,6 +239,16 @@ impl Fixture {
         (process, self.connect(vec![format!("http://{name}")]))
     }
 
+    /// Starts an E2B adapter at `http://e2b` in front of `router`.
+    pub(crate) fn start_adapter(&self, router: &Client) -> Process {
+        let process = self.world.start_process("e2b");
+        let config = ClientConfig::new(router.get_urls().to_vec(), create_token("api"));
+        let (domain, state) = ("example.com".to_owned(), sandplane_e2b::AdapterState::default());
+        let routes = sandplane_e2b::create_router(process.runtime(), config, domain, state);
+        process.serve("http://e2b", routes.unwrap());
+        process
+    }
+
     /// Returns a client whose calls end after 15 s.
     pub(crate) fn connect(&self, urls: Vec<String>) -> Client {
         let config = ClientConfig {
@@ -242,6 +260,7 @@ impl Fixture {
     }
 
     /// Sends `request_line`, a method and a URL, once. Returns the status and the JSON body.
+    /// All requests have the same idempotency key for the E2B adapter.
     pub(crate) async fn send_request(
         &self,
         request_line: &str,
@@ -251,6 +270,8 @@ impl Fixture {
         let request = http::Request::builder()
             .method(method)
             .uri(url)
+            .header("x-api-key", "api-0123456789abcdef")
+            .header("idempotency-key", "key")
             .header("authorization", create_token("api").to_header_value());
         let response =
             self.runtime.send(request.body(body.to_string().into()).unwrap()).await.unwrap();

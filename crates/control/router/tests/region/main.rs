@@ -3,5 +3,6 @@
 #![allow(clippy::unwrap_used, reason = "a failure of the fixture fails the test")]
 
 mod fixture;
+mod names;
 mod routing;
 mod uniqueness;

@@ -5,10 +5,9 @@ use sandplane_client::{Client, Outcome};
 use sandplane_lifecycle::{CellNumber, Refusal, SessionId};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{KeySettings, Quotas, SetTenant, hash_api_key};
-use sandplane_runtime_sim::Simulation;
 use serde_json::json;
 
-use crate::fixture::{Fixture, MAX_CELL_REQUESTS, SECOND, create_request};
+use crate::fixture::{MAX_CELL_REQUESTS, SECOND, create_request, run_test};
 
 /// Returns ids that the last of `cell_count` cells takes from cell 1.
 fn list_moving_ids(cell_count: u8) -> impl Iterator<Item = SessionId> {
@@ -17,12 +16,6 @@ fn list_moving_ids(cell_count: u8) -> impl Iterator<Item = SessionId> {
         id.compute_owner(last_cell) == last_cell
             && id.compute_former_owner(last_cell) == Some(CellNumber::FIRST)
     })
-}
-
-fn run_test(cluster_count: usize, test: impl AsyncFnOnce(&Fixture)) {
-    let simulation = Simulation::new(0);
-    simulation
-        .block_on(async { test(&Fixture::start(simulation.world(), cluster_count).await).await });
 }
 
 async fn try_create(client: &Client, id: &SessionId) -> Option<ErrorCode> {
@@ -125,6 +118,100 @@ fn cell_that_is_imported_from_a_backup_creates_nothing_until_it_has_the_current_
             Err(Refusal::Misdirected(id.clone(), CellNumber(3), CellNumber::FIRST))
         );
         assert_eq!(check_ownership(&"cell1-a".parse().unwrap()), Ok(()));
+    });
+}
+
+/// Imports a backup of the cluster at `index` that was taken before cell 2 was added, and after the region was
+/// founded if `is_founded`.
+fn check_import_of_early_backup(index: usize, is_founded: bool) {
+    run_test(2, async |fixture| {
+        let is_first_cell_id =
+            |id: &SessionId| id.compute_owner(CellNumber(2)) == CellNumber::FIRST;
+        let mut first_cell_ids = (0..).map(|number| format!("s{number}").parse().unwrap());
+        let mut moving_ids = list_moving_ids(2);
+        let (old_id, new_id) = (moving_ids.next().unwrap(), moving_ids.next().unwrap());
+        let foreign_ids = match index {
+            0 => vec![new_id.clone()],
+            _ => vec![old_id.clone(), first_cell_ids.find(is_first_cell_id).unwrap()],
+        };
+        assert_eq!(try_create(&fixture.clusters[0].client, &old_id).await, None);
+        if is_founded {
+            fixture.add_cell(0).await.unwrap();
+        }
+        let cluster = &fixture.clusters[index];
+        let backup = cluster.client.export_backup().await.unwrap();
+        fixture.add_cell(1).await.unwrap();
+        assert_eq!(try_create(&fixture.clusters[1].client, &new_id).await, None);
+        cluster.recover(Some(backup)).await;
+        let check_ownership =
+            |id: &SessionId| cluster.read_state(|state| state.check_ownership(id));
+        for id in &foreign_ids {
+            assert_eq!(check_ownership(id), Err(Refusal::AwaitingRegion));
+        }
+        fixture.synchronize().await.unwrap();
+        for id in &foreign_ids {
+            assert!(matches!(check_ownership(id), Err(Refusal::Misdirected(..))), "{id}");
+        }
+        assert_eq!(check_ownership(&format!("cell{}-a", index + 1).parse().unwrap()), Ok(()));
+    });
+}
+
+#[test]
+fn first_cell_that_is_imported_from_before_the_region_creates_no_id_of_another() {
+    check_import_of_early_backup(0, false);
+}
+
+#[test]
+fn first_cell_that_is_imported_from_before_the_second_creates_no_id_of_another() {
+    check_import_of_early_backup(0, true);
+}
+
+#[test]
+fn later_cell_that_is_imported_from_before_its_addition_creates_no_id_of_another() {
+    check_import_of_early_backup(1, false);
+}
+
+#[test]
+fn synchronization_spreads_a_revocation_that_has_reached_only_the_last_cell() {
+    run_test(3, async |fixture| {
+        let (name, hash) = ("north".parse().unwrap(), hash_api_key(&"a".repeat(40)).unwrap());
+        let (first, settings) = (&fixture.clusters[0].client, KeySettings::default());
+        let tenant = SetTenant { quotas: Quotas::default(), generation: None };
+        first.set_tenant(&name, tenant).await.unwrap();
+        first.add_key(&name, &hash, &settings).await.unwrap();
+        for index in [1, 2] {
+            fixture.add_cell(index).await.unwrap();
+        }
+        fixture.clusters[2].client.revoke_key(&name, &hash).await.unwrap();
+        fixture.synchronize().await.unwrap();
+        for cluster in &fixture.clusters {
+            assert_eq!(cluster.client.list_keys(&name).await.unwrap().keys, []);
+        }
+    });
+}
+
+#[test]
+fn synchronization_after_an_import_of_the_first_cell_keeps_later_keys_and_revocations() {
+    run_test(2, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let (_, client) = fixture.start_router("router", 0);
+        let [(old_name, old_hash), (new_name, new_hash)] =
+            ["a", "b"].map(|name| (name.parse().unwrap(), hash_api_key(&name.repeat(40)).unwrap()));
+        let add_tenant = async |name, hash| {
+            let tenant = SetTenant { quotas: Quotas::default(), generation: None };
+            client.set_tenant(name, tenant).await.unwrap();
+            client.add_key(name, hash, &KeySettings::default()).await.unwrap();
+        };
+        add_tenant(&old_name, &old_hash).await;
+        let backup = fixture.clusters[0].client.export_backup().await.unwrap();
+        add_tenant(&new_name, &new_hash).await;
+        client.revoke_key(&old_name, &old_hash).await.unwrap();
+        fixture.clusters[0].recover(Some(backup)).await;
+        fixture.synchronize().await.unwrap();
+        for cluster in &fixture.clusters {
+            assert_eq!(cluster.client.list_keys(&old_name).await.unwrap().keys, []);
+            assert_eq!(cluster.client.list_keys(&new_name).await.unwrap().keys.len(), 1);
+        }
     });
 }
 

@@ -248,6 +248,10 @@ pub enum Refusal {
     )]
     #[tag(803)]
     AwaitingRegion,
+    /// The name's fence is not the expected one.
+    #[error("another cell may be creating a snapshot with the same name; repeat the request")]
+    #[tag(804)]
+    SnapshotNameFenced,
 }
 
 /// What a command changed, for the replica that applied it.

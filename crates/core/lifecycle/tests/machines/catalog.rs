@@ -25,7 +25,7 @@ fn create_fork(point: &SavePoint, ids: &[&str]) -> CatalogCommand {
 
 fn create_snapshot(point: &SavePoint, request_id: u64, replace: bool) -> CatalogCommand {
     let (point, name, request_id) = (point.clone(), parse_name("n"), CallId(request_id));
-    CatalogCommand::CreateSnapshot { point, name, request_id, replace }
+    CatalogCommand::CreateSnapshot { point, name, request_id, replace, name_fence: None }
 }
 
 /// Returns a cluster in which `s` is idle, and a checkpoint request that its snapshot covers.

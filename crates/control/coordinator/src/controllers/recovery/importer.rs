@@ -164,7 +164,11 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         node.propose(RecoveryCommand::Recover(RecoveryStep::RecordTemplate(template.into())))
             .await??;
     }
-    let floors = &engine.list_counter_floors().await?;
+    let (floors, region_key) = &engine.list_restore_records().await?;
+    if let Some(key) = region_key {
+        let (id, region) = engine.read_region_record(key).await?;
+        node.propose(RecoveryCommand::Recover(RecoveryStep::RecordRegion(id, region))).await??;
+    }
     let hints = engine.read_record_hints().await?.into_iter();
     let hints: BTreeMap<_, _> = hints.map(|hint| (hint.session.clone(), hint)).collect();
     let hints = Mutex::new(hints);

@@ -41,6 +41,9 @@ pub enum CatalogCommand {
         /// Whether it deletes the snapshot that has the name.
         #[tag(4)]
         replace: bool,
+        /// The expected [`ClusterState::get_name_fence`], from before a router looked in the other cells.
+        #[tag(5)]
+        name_fence: Option<LogIndex>,
     },
     /// Deletes the named snapshot that was created at this index. Its children stay.
     #[tag(6)]
@@ -91,8 +94,8 @@ impl CatalogCommand {
             Self::ClearTemplateDamage(name, report_index) => {
                 transaction.clear_template_damage(&name, report_index)
             }
-            Self::CreateSnapshot { point, name, request_id, replace } => {
-                transaction.create_snapshot(&point, name, request_id, replace)
+            Self::CreateSnapshot { point, name, request_id, replace, name_fence } => {
+                transaction.create_snapshot(&point, name, request_id, replace, name_fence)
             }
             Self::DeleteSnapshot(name, id) => {
                 transaction.delete_snapshot(&name, id);

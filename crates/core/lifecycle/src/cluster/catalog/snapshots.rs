@@ -134,11 +134,15 @@ impl Transaction<'_> {
         name: SnapshotName,
         request_id: CallId,
         replace: bool,
+        name_fence: Option<LogIndex>,
     ) -> Result<(), Refusal> {
         check_same_tenant(&point.session, &name, Refusal::UnknownSnapshot)?;
         if self.state.is_repeated_snapshot(&name, request_id, replace)? {
             self.accepted.is_new = false;
             return Ok(());
+        }
+        if name_fence.is_some_and(|fence| fence != self.state.get_name_fence(&name)) {
+            return Err(Refusal::SnapshotNameFenced);
         }
         if !self.state.catalog.snapshot_names.contains_key(&name) {
             self.state.check_quotas(&point.session, Usage::SNAPSHOT)?;

@@ -1,12 +1,12 @@
-//! The commands that add a cell to a region, in their order. A reply to each waits for the archive.
+//! The commands of a cell. Those that add it to a region are in their order. A reply to each waits for the archive.
 
 use sandplane_encoding::Numbered;
 
 use crate::cluster::command::SubjectCommand;
 use crate::cluster::transaction::Transaction;
-use crate::{CellMember, CellNumber, ClusterId, Refusal, Region, SessionId};
+use crate::{CellMember, CellNumber, ClusterId, Refusal, Region, SessionId, SnapshotName};
 
-/// A step of a cell's addition. Each accepts a repeat.
+/// A step of a cell's addition, or of another cell's snapshot. Each accepts a repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
 pub enum CellCommand {
     /// Makes an empty cluster refuse all creates, so that the region with this id can add it.
@@ -24,6 +24,9 @@ pub enum CellCommand {
     /// Records that all ids of this former owner are imported. The cell then creates its other ones.
     #[tag(5)]
     FinishImport(CellNumber),
+    /// Makes the creates of a snapshot with this name fail that routers have begun in this cell.
+    #[tag(6)]
+    FenceSnapshotName(SnapshotName),
 }
 
 impl CellCommand {
@@ -34,6 +37,7 @@ impl CellCommand {
             Self::SetRegion(region) => transaction.set_region(region),
             Self::ImportIds(holder, ids) => transaction.import_ids(holder, ids),
             Self::FinishImport(source) => transaction.finish_import(source),
+            Self::FenceSnapshotName(name) => transaction.fence_snapshot_name(&name),
         }
     }
 }

@@ -14,7 +14,13 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 
 use super::transaction::Transaction;
-use crate::{CellNumber, ClusterId, ClusterState, LogIndex, Refusal, SessionId, SessionState};
+use crate::{
+    CellNumber, ClusterId, ClusterState, LogIndex, Refusal, ScopedName, SessionId, SessionState,
+    SnapshotName,
+};
+
+/// The number of fences among which one tenant's snapshot names are divided.
+const NAME_FENCE_COUNT: u32 = 4096;
 
 /// One cell of a region.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -33,7 +39,7 @@ pub struct Region {
     /// In order of their numbers. None is ever removed.
     #[tag(1)]
     pub members: Vec<CellMember>,
-    /// The first cell's log index of the latest change.
+    /// Rises with each change.
     #[tag(2)]
     pub version: LogIndex,
 }
@@ -41,6 +47,10 @@ pub struct Region {
 impl Region {
     fn get_last_cell(&self) -> CellNumber {
         CellNumber(self.members.len() as u8)
+    }
+
+    fn is_later_than(&self, other: &Self) -> bool {
+        (self.members.len(), self.version) > (other.members.len(), other.version)
     }
 
     fn find_cell(&self, cluster: &ClusterId) -> Option<CellNumber> {
@@ -76,6 +86,9 @@ pub(crate) struct CellFields {
     /// Whether `region` is from an imported backup, and so can lack later cells.
     #[tag(8)]
     is_region_unconfirmed: bool,
+    /// The log index of the latest [`crate::CellCommand::FenceSnapshotName`], by [`format_fence_key`].
+    #[tag(9)]
+    name_fences: OrdMap<String, LogIndex>,
 }
 
 /// One cell's knowledge of where a session is, or would be created.
@@ -91,7 +104,18 @@ fn refuse(message: impl std::fmt::Display) -> Refusal {
     Refusal::CellConflict(message.to_string())
 }
 
+/// Names share fences, which bounds the state. A collision costs a retry, and stays within one tenant.
+fn format_fence_key(name: &SnapshotName) -> String {
+    let hash = crc32fast::hash(name.as_str().as_bytes());
+    format!("{}/{}", name.get_tenant(), hash % NAME_FENCE_COUNT)
+}
+
 impl ClusterState {
+    /// Returns a value that changes whenever another cell is about to create a snapshot with `name`.
+    pub fn get_name_fence(&self, name: &SnapshotName) -> LogIndex {
+        self.cell.name_fences.get(&format_fence_key(name)).copied().unwrap_or_default()
+    }
+
     /// Returns the id of the region that the cluster belongs to, or is reserved for.
     pub fn get_region_id(&self) -> Option<&ClusterId> {
         self.cell.region_id.as_ref()
@@ -202,6 +226,27 @@ impl Transaction<'_> {
         self.state.cell.is_region_unconfirmed = self.state.cell.region_id.is_some();
     }
 
+    /// Gives an imported backup the region that the store records.
+    pub(crate) fn recover_region(&mut self, id: ClusterId, region: Region) -> Result<(), Refusal> {
+        self.state.cell.region_id = Some(id);
+        self.require_region_confirmation();
+        if region.is_later_than(&self.state.cell.region) {
+            self.store_region(region)?;
+            // The search of the store can add sessions from before a handover.
+            self.state.cell.may_hold_foreign_ids = true;
+        }
+        Ok(())
+    }
+
+    fn fence_snapshot_name(&mut self, name: &SnapshotName) -> Result<(), Refusal> {
+        if self.state.get_region_id().is_none() {
+            return Err(refuse("the cluster is no cell"));
+        }
+        let index = self.index();
+        self.state.cell.name_fences.insert(format_fence_key(name), index);
+        Ok(())
+    }
+
     fn reserve_cell(&mut self, region_id: ClusterId) -> Result<(), Refusal> {
         match &self.state.cell.region_id {
             Some(current) if *current == region_id => Ok(()),
@@ -230,7 +275,9 @@ impl Transaction<'_> {
             Some(existing) => *existing = member,
             None => members.push(member),
         }
-        self.store_region(Region { members, version: self.index() })?;
+        // After an import, the log's index can be below the recorded version.
+        let version = self.index().max(LogIndex(self.state.cell.region.version.0 + 1));
+        self.store_region(Region { members, version })?;
         self.state.cell.region_id = Some(region_id);
         Ok(())
     }
@@ -248,7 +295,7 @@ impl Transaction<'_> {
             return Err(refuse("the cluster is not among the members"));
         }
         let is_complete = region.members.len() >= current.members.len();
-        if (region.members.len(), region.version) > (current.members.len(), current.version) {
+        if region.is_later_than(current) {
             self.store_region(region)?;
         }
         self.state.cell.is_region_unconfirmed &= !is_complete;

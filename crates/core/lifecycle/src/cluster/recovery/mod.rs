@@ -132,6 +132,9 @@ pub enum RecoveryStep {
     /// Applies the hints that the store has, after the search of their sessions.
     #[tag(7)]
     ApplyHints(Vec<super::RecordHint>),
+    /// Adopts the id and the cells of the region that the store records, unless the backup's are later.
+    #[tag(8)]
+    RecordRegion(crate::ClusterId, crate::Region),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -275,6 +278,13 @@ impl Transaction<'_> {
                 if validate_size(template.size).is_ok() {
                     self.recover_template(template.snapshot, template.size);
                 }
+                phase
+            }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordRegion(id, region),
+            ) => {
+                self.recover_region(id, region)?;
                 phase
             }
             (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {
