@@ -30,7 +30,7 @@ pub enum ServedFault {
     /// [`PageLoader::read_ahead`].
     #[default]
     Cache,
-    /// A read that went to a responsive peer first. The missing pages around it came with it.
+    /// A read that went to a responsive peer first. A few later frames came with it.
     Peer,
     /// The store. The missing pages around it came in the same read.
     Store,
@@ -91,7 +91,11 @@ impl PageLoader {
             self.promote();
             self.engine.io.window.pace_repeated_fault().await;
         }
-        let read = self.plan_read_around(&pack, address);
+        // Another round trip to a peer costs less than decoding pages that the guest may not need.
+        let read = match expects_peer && !uses_store {
+            true => self.plan_read(&pack, address, &self.extend_to_run(&pack, &frame.pages)),
+            false => self.plan_read_around(&pack, address),
+        };
         match self.load_range(&operation, &pack, &read, None).await {
             // The damage may be in a neighbouring frame.
             Err(RestoreError::Corrupt(_)) => self.load_range(&operation, &pack, &frame, None).await,
