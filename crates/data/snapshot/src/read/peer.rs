@@ -9,14 +9,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{self, Either, select};
+use parking_lot::Mutex;
 use sandplane_lifecycle::SnapshotOrigin;
+use sandplane_runtime::{Instant, Runtime};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use tokio::sync::Notify;
 
 use super::{RangeSource, ReadTarget};
 use crate::RestoreError;
 use crate::format::FormatError;
-use crate::io::{PrioritySemaphore, Reservation, Signal};
+use crate::io::{IoClass, PrioritySemaphore, Reservation, Signal};
 use crate::store::requests::Operation;
 
 /// The hedge delay of a read for which no VM waits. It queues behind urgent reads on both hosts.
@@ -26,6 +28,11 @@ const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MAX_URGENT_RANGES: u64 = 2;
 /// A shorter read counts as `range_bytes` divided by this.
 const SLOTS_PER_RANGE: u64 = 16;
+/// Unpredicted pages are read once the restore has made no urgent read for this long, so that the first answer
+/// has both hosts' links to itself.
+const QUIET_DURATION: Duration = Duration::from_millis(60);
+/// They wait at most until this long after the first urgent read.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(400);
 /// Ends a request while the store does not answer either.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -46,6 +53,8 @@ pub struct Peer {
     urgent_slots: PrioritySemaphore,
     /// Held by the one request that a late peer gets at a time.
     probe_lock: tokio::sync::Mutex<()>,
+    /// The start of the first urgent read, and the end of the latest.
+    urgent_span: Mutex<Option<Range<Instant>>>,
     has_served: AtomicBool,
     has_missed_urgent_read: AtomicBool,
     /// Set when an urgent read first turns to the store.
@@ -61,6 +70,7 @@ impl Peer {
             late_signal: Notify::new(),
             urgent_slots: PrioritySemaphore::new(MAX_URGENT_RANGES * SLOTS_PER_RANGE),
             probe_lock: tokio::sync::Mutex::default(),
+            urgent_span: Mutex::default(),
             has_served: false.into(),
             has_missed_urgent_read: false.into(),
             first_fallback: Signal::default(),
@@ -91,6 +101,20 @@ impl Peer {
         let change = self.late_signal.notified();
         if !self.is_late.load(Ordering::SeqCst) {
             change.await;
+        }
+    }
+
+    fn record_urgent_activity(&self, now: Instant) {
+        self.urgent_span.lock().get_or_insert(now..now).end = now;
+    }
+
+    async fn wait_until_quiet(&self, runtime: &Runtime) {
+        let compute_end = || {
+            let span = self.urgent_span.lock().clone()?;
+            Some((span.end + QUIET_DURATION).min(span.start + MAX_HOLD_DURATION))
+        };
+        while let Some(end) = compute_end().filter(|end| runtime.now() < *end) {
+            runtime.sleep_until(end).await;
         }
     }
 
@@ -146,6 +170,11 @@ impl RangeSource for PeerSource<'_> {
         // The transfer has its own budget, so that a silent peer holds nothing that the store's read needs.
         let reserve_buffer = || engine.io.peer_downloads.reserve(*class, length);
         let mut bulk_reservation = None;
+        if class.is_urgent() {
+            peer.record_urgent_activity(engine.runtime.now());
+        } else if *class == IoClass::Session {
+            peer.wait_until_quiet(&engine.runtime).await;
+        }
         if !class.is_urgent() && !peer.is_late.load(Ordering::Relaxed) {
             self.operation.wait_for_disk().await;
             bulk_reservation = Some(reserve_buffer().await);
@@ -179,6 +208,9 @@ impl RangeSource for PeerSource<'_> {
         let (reply, is_prompt) = self.hedge_step(delay, request).await;
         peer.set_late(!is_prompt || reply.is_none());
         drop(slot);
+        if class.is_urgent() {
+            peer.record_urgent_activity(engine.runtime.now());
+        }
         let (data, transfer_reservation) = reply?;
         if data.len() as u64 != length {
             record_coverage("peer_read_missed");
