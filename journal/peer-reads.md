@@ -79,6 +79,19 @@ Simulated, `changing-peer.toml` with fine pages, seeds 0 and 1 of 28 resumes eac
 Reads that share a link end together, so on a slow one all exceeded the hedge delay, and the store's reads then competed for the same link. The limit is now 2 MiB, about five such reads,
 so that many short ones still overlap. A fault still reads around its page: a simulated frame is 512 KiB and a real one 64 KiB, so that row's gain says little about real faults.
 
+### Faults on real processes
+
+A fault from a peer took 7 to 8 ms on an idle machine, against 1.4 from the own cache, although the round trip is a fraction of that. It decoded and installed 512 KiB, beside the copy of the whole session.
+The runs are 29 s of `main-job.toml` with 48 sessions, caches of 6 GiB and `peer_share = 0.3`, on stand-in processes over loopback, in rotation. Each has 35 to 38 returns from a peer. The hypervisor was busy in the second run of the last two rows.
+
+| Change | Mean fault, ms | Faults | First answer, p50, ms | Whole return, p50, ms |
+|---|---|---|---|---|
+| None | 8.4, 7.4 | 395, 418 | 120, 107 | 195, 159 |
+| A fault reads only its run, at most three frames | 3.2, 3.7 | 567, 545 | 84, 88 | 137, 150 |
+| **And unpredicted reads wait for 60 ms without an urgent one, at most 400 ms** | 2.8, 3.3 | 587, 589 | 74, 76 | 127, 140 |
+
+The wait lengthens a VM's dependence on its peer by up to 400 ms. It should gain more on a slow link, where it was not measured. In five of the six runs, one to three returns exceeded the hedge delay or missed, and read the store.
+
 ### Calibration
 
 The same file with a quarter of the resident and written sizes, one run of 30 resumes each. The **stand-in processes** ran with `--limit-host-links`, in a test build at a load average of 60 on 32 cores.
