@@ -1,5 +1,6 @@
 //! The removal of a VM or of a snapshot is slow or fails.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use sandplane_protocol::host_stream::{
 };
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::RpcClient;
-use sandplane_runtime_sim::MessageAction;
+use sandplane_runtime_sim::{MessageAction, TransferCost};
 use sandplane_sim::host_messages::{REPORT_PATH, classify_message, decode_reports};
 use sandplane_sim::{Cluster, ClusterConfig};
 use sandplane_snapshot::ObjectCache;
@@ -320,6 +321,33 @@ fn a_store_that_refuses_deletes_is_a_problem_until_it_deletes() {
             let problems = script.client.get_overview().await.unwrap().problems;
             let codes = Vec::from_iter(problems.iter().map(|problem| problem.code.as_str()));
             assert_eq!(codes, Vec::from_iter(is_denied.then_some("collection_failing")));
+        }
+    });
+}
+
+#[test]
+fn each_sweep_reads_a_session_once_also_while_any_replica_is_down() {
+    const SWEEP_COUNT: u32 = 12;
+    let config = create_config();
+    run_script(&config, &[], async |script| {
+        let cluster = &script.cluster;
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.sleep(LONG_DELAY).await;
+        let read_count = Arc::new(AtomicU32::new(0));
+        let counter = read_count.clone();
+        cluster.store().set_cost_model(move |transfer| {
+            counter.fetch_add(transfer.key.contains("/sessions/").into(), Relaxed);
+            TransferCost::from_bytes(0)
+        });
+        for stopped_replica in [None].into_iter().chain(cluster.list_replicas().map(Some)) {
+            stopped_replica.inspect(|&replica| cluster.kill_node(replica));
+            read_count.store(0, Relaxed);
+            script.sleep(config.sweep_interval * SWEEP_COUNT).await;
+            let count = read_count.load(Relaxed);
+            assert!(count.abs_diff(SWEEP_COUNT) <= SWEEP_COUNT / 2, "{count}: {stopped_replica:?}");
+            stopped_replica.inspect(|&replica| cluster.start_node(replica));
+            script.sleep(LONG_DELAY / 2).await;
         }
     });
 }

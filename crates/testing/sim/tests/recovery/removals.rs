@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use sandplane_coordinator::create_empty_backup;
 use sandplane_lifecycle::{HostState, SessionState};
 use sandplane_protocol::api::CreateSession;
 use sandplane_runtime::Body;
@@ -244,4 +245,29 @@ fn delete_with_an_epoch_in_its_body_is_refused() {
         (response.status().as_u16(), script.get_session().await.dead_reason)
     };
     assert_result(None, send_delete, (400, None));
+}
+
+#[test]
+fn waiting_recovery_commits_no_collection() {
+    let count_commands = async |script: &Script| {
+        let cluster = &script.cluster;
+        for replica in cluster.list_replicas() {
+            cluster.store().set_deletes_denied(cluster.get_machine(replica), true);
+        }
+        script.create_idle_session(1).await;
+        script.client.delete_session(&script.id, None).await.unwrap();
+        cluster.set_paused(Node::Host(1), true, false);
+        cluster.restore_backup(create_empty_backup(
+            cluster.read_committed_state(|state| state.id().cloned()).unwrap(),
+        ));
+        let wait_and_get_index = async || {
+            script.get_recovery_message().await;
+            let replicas = script.client.get_overview().await.unwrap().replicas;
+            replicas[0].status.unwrap().applied_index
+        };
+        let first_index = wait_and_get_index().await;
+        wait_and_get_index().await - first_index
+    };
+    let counts = run_script_with_sweep_interval(None, 2 * SECOND, count_commands);
+    assert!(counts.iter().all(|&count| count < 10), "{counts:?} commands in 20 s");
 }
