@@ -1,6 +1,5 @@
 //! What the coordinator tells a host about its VMs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,7 +101,7 @@ pub struct Assignment {
     pub first_epoch: Epoch,
     /// The client's labels. Empty for a retired VM.
     #[tag(15)]
-    pub metadata: BTreeMap<String, String>,
+    pub metadata: crate::Labels,
     /// Whether `saved` may be damaged, so that the next snapshot must write every page that the VM
     /// holds.
     #[tag(16)]
@@ -194,7 +193,7 @@ impl Assignment {
             template,
             platform,
             first_epoch: self.first_epoch,
-            metadata: self.metadata.clone(),
+            metadata: self.metadata.to_map(),
             idle_timeout: self.idle_timeout,
             idle_timeout_version: self.idle_timeout_version,
         }

@@ -15,6 +15,7 @@ mod counters;
 mod event;
 mod faults;
 mod host_lease;
+mod labels;
 mod lease_timers;
 mod legacy;
 mod lineage;
@@ -29,6 +30,7 @@ mod time;
 mod timeouts;
 mod vm;
 
+pub use crate::labels::Labels;
 pub use archive_position::{ArchivePosition, TimelineId};
 pub use assignment::{Assignment, AssignmentUpdate, Intent, MigrationVms};
 pub use cluster::cell::command::CellCommand;

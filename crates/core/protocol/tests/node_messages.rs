@@ -38,7 +38,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         template: Some(snapshot),
         platform: None,
         first_epoch: Epoch(1),
-        metadata: [("a".to_owned(), "b".to_owned())].into(),
+        metadata: std::collections::BTreeMap::from([("a".to_owned(), "b".to_owned())]).into(),
         idle_timeout: None,
         network: Default::default(),
         idle_timeout_version: Default::default(),

@@ -149,7 +149,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         network: session.network().get_policy().clone(),
         network_generation: session.network().generation,
         priority: session.get_priority(),
-        metadata: spec.metadata.clone(),
+        metadata: spec.metadata.to_map(),
     }
 }
 

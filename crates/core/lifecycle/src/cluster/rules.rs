@@ -3,7 +3,6 @@
 //! A log entry must replay to the same state in every later release. So a release changes what an
 //! existing command does only from the [`super::Command::UpgradeRules`] entry on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_encoding::Numbered;
@@ -115,7 +114,7 @@ impl ClusterState {
     pub(crate) fn erase_obsolete_metadata(&mut self, session: &mut Session) {
         if self.has_obsolete_metadata(session) && !is_bug_planted("r16_delete_keeps_metadata") {
             let spec =
-                SessionSpec { metadata: BTreeMap::new(), ..SessionSpec::clone(&session.spec) };
+                SessionSpec { metadata: Default::default(), ..SessionSpec::clone(&session.spec) };
             session.spec = self.shared_specs.share_spec(Arc::new(spec), &self.templates);
         }
     }

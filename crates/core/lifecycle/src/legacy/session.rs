@@ -154,7 +154,7 @@ define_frozen_struct! {
         metadata: BTreeMap<String, String>,
     } => crate::SessionSpec {
         let template = template.map(|template| Arc::new(template.into()));
-        Self { template, metadata, ..Self::from_required(size) }
+        Self { template, metadata: metadata.into(), ..Self::from_required(size) }
     }
 }
 

@@ -111,7 +111,7 @@ impl Transaction<'_> {
         self.state.check_quotas(&parent.id, Usage { sessions: ids.len() as u64, ..Usage::ZERO })?;
         let mut inheritance = self.add_entry(&point, None)?;
         if let Some(metadata) = metadata {
-            Arc::make_mut(&mut inheritance.spec).metadata = metadata;
+            Arc::make_mut(&mut inheritance.spec).metadata = metadata.into();
         }
         for id in ids {
             let mut child = self.create_record(id, inheritance.spec.clone());

@@ -1,6 +1,5 @@
 //! Named snapshots, which outlive their session.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -124,7 +123,7 @@ pub(crate) fn derive_spec(base: &SessionSpec, request: NewSession) -> Result<Ses
             "the snapshot requires memory_bytes {memory_bytes} and disk_bytes {disk_bytes}"
         )));
     }
-    Ok(SessionSpec { metadata: request.metadata, ..base.clone() })
+    Ok(SessionSpec { metadata: request.metadata.into(), ..base.clone() })
 }
 
 impl Transaction<'_> {
@@ -152,7 +151,7 @@ impl Transaction<'_> {
             self.delete_snapshot(&name, replaced_id);
         }
         // The labels are erased with their session.
-        Arc::make_mut(&mut inheritance.spec).metadata = BTreeMap::new();
+        Arc::make_mut(&mut inheritance.spec).metadata = Default::default();
         self.state.usage.replace_usage(&name, Usage::ZERO, Usage::SNAPSHOT);
         let (id, catalog) = (inheritance.source.entry, &mut self.state.catalog);
         catalog.snapshot_names.insert(name.clone(), id);

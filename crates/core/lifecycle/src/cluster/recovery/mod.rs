@@ -368,7 +368,7 @@ impl Transaction<'_> {
     /// Returns the record of a session of the lost cluster, which may have been created after the
     /// backup. The metadata of such a session is lost.
     pub(crate) fn get_recovered_session(&self, id: &SessionId, size: VmSize) -> Session {
-        let spec = SessionSpec { size, template: None, metadata: BTreeMap::new() };
+        let spec = SessionSpec { size, template: None, metadata: Default::default() };
         let mut session = match self.state.copy_record(id) {
             Some(session) if session.exists() => return session,
             Some(session) if session.spec.size == size => session,

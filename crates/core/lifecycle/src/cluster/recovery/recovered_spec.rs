@@ -1,6 +1,5 @@
 //! Rebuilding a session's parameters from a manifest or from a VM.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -44,7 +43,7 @@ impl Session {
 
     /// Drops the parameters that belong to another create of this id.
     pub(crate) fn reset_spec(&mut self, size: VmSize) {
-        self.spec = Arc::new(SessionSpec { size, template: None, metadata: BTreeMap::new() });
+        self.spec = Arc::new(SessionSpec { size, template: None, metadata: Default::default() });
         self.idle_timeout = None;
         self.extension_mut().idle_timeout_version = Generation::default();
         self.extension_mut().recovery.platform = RecoveredPlatform::Unknown;
@@ -92,7 +91,7 @@ impl Transaction<'_> {
             _ => {}
         }
         let metadata = match lineage {
-            Some(lineage) if session.spec.metadata.is_empty() => lineage.metadata.clone(),
+            Some(lineage) if session.spec.metadata.is_empty() => lineage.metadata.clone().into(),
             _ => session.spec.metadata.clone(),
         };
         let spec = SessionSpec { size, template, metadata };

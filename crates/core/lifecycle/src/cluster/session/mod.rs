@@ -57,7 +57,7 @@ pub struct SessionSpec {
     pub template: Option<Arc<Template>>,
     /// The client's labels.
     #[tag(3)]
-    pub metadata: BTreeMap<String, String>,
+    pub metadata: crate::Labels,
 }
 
 impl SessionSpec {
@@ -459,7 +459,7 @@ impl Session {
                 platform: self.get_platform().cloned(),
                 first_epoch: self.first_epoch,
                 metadata: match intent {
-                    Intent::Retire => BTreeMap::new(),
+                    Intent::Retire => Default::default(),
                     _ => self.spec.metadata.clone(),
                 },
                 is_rewrite_required: self.is_rewrite_required(),

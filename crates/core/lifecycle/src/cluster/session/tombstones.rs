@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sandplane_testpoint::is_bug_planted;
@@ -111,7 +110,8 @@ impl ClusterState {
 
     /// Returns a record that clients cannot see, for a session of which only a host knows.
     pub(crate) fn create_placeholder(&self, id: SessionId) -> Session {
-        let spec = SessionSpec { size: VmSize::DEFAULT, template: None, metadata: BTreeMap::new() };
+        let spec =
+            SessionSpec { size: VmSize::DEFAULT, template: None, metadata: Default::default() };
         Session::new(id, spec, self.counter_floor)
     }
 }

@@ -183,7 +183,7 @@ impl ClusterState {
                 template.size.disk_bytes
             )));
         }
-        Ok(SessionSpec { size, template, metadata: request.metadata })
+        Ok(SessionSpec { size, template, metadata: request.metadata.into() })
     }
 }
 

@@ -12,7 +12,7 @@ fn manifest_without_a_template_keeps_that_of_the_record() {
     fixture.recover(Some(5));
     assert_eq!(fixture.get_session().saved_id(), Some(create_snapshot_id(5)));
     assert_eq!(fixture.get_session().spec().template.as_deref(), Some(&create_template(None)));
-    assert_eq!(fixture.get_session().spec().metadata["owner"], "first");
+    assert_eq!(fixture.get_session().spec().metadata.to_map()["owner"], "first");
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn session_that_was_created_after_the_backup_keeps_its_metadata() {
         if result.is_none() {
             fixture.report_unassigned("a", 1, trace_vm(None, Some(lineage.clone())));
         }
-        assert_eq!(fixture.get_session().spec().metadata["owner"], "first");
+        assert_eq!(fixture.get_session().spec().metadata.to_map()["owner"], "first");
     }
 }
 
