@@ -44,7 +44,8 @@ impl CommandKind {
     }
 }
 
-/// The clients' commands that this replica has proposed, and that have not committed yet.
+/// The clients' commands that this replica has proposed, and that have not committed yet. A resume
+/// also counts during the check of its key.
 pub(crate) struct CommitBacklog {
     state: Mutex<BacklogState>,
     refusal_count: Counter,

@@ -37,7 +37,7 @@ pub(crate) struct ClusterHandle {
     pub(crate) changes: Arc<Changes>,
     /// Lock order: the state, then this.
     scheduler: Mutex<Scheduler>,
-    backlog: CommitBacklog,
+    pub(crate) backlog: CommitBacklog,
     pub(crate) archive: ArchiveProgress,
     pub(crate) log_comparison: LogComparison,
 }

@@ -23,6 +23,7 @@ use super::access::{Role, authorize_request};
 use super::scope::run_as;
 use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
+use crate::backlog::CommandKind;
 use crate::node::Node;
 
 /// Each export holds a copy of the whole state.
@@ -138,7 +139,13 @@ pub(super) async fn require_permit(
         waiter: None,
         is_class_busy: class.limit.is_half_exceeded(),
     };
+    // The check of a key waits for a quorum read, behind the backlog. A refusal must not.
+    let open_command = (class.is_resume && principal.key.is_some())
+        .then(|| node.backlog.admit_command(CommandKind::Resume, false, node.runtime.now()))
+        .transpose()
+        .inspect_err(|_| _ = node.resume_times.failure_count.inc())?;
     principal.confirm_key(node).await?;
+    drop(open_command);
     Ok(REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await)
 }
 
