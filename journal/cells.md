@@ -74,3 +74,4 @@ the later keys in all cells, for good, so cell 1 first takes them from the cells
 - The simulated cells created nothing after a recovery. That was the fixture: a synthetic host sent no inventory, for which a recovered cluster waits.
 - Seeds 0 to 99 of `cargo test --test region -- --include-ignored` pass: three cells are added by a process that crashes, under partitions, duplicates, paused routers and a recovery, while half of the requests bypass the routers.
   Their hosts are synthetic, and `swarm` has no cells.
+- Two cells, their store and a router ran with TLS on loopback: `cell add` with a template, a tenant's sessions, and two simultaneous `snapshot create` with one name, of which one succeeded.
