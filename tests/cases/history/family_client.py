@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 from check_families import DEVICES, SLOT_COUNT, get_stored_name
 from record import Record, summarize_reply
@@ -226,8 +226,9 @@ class FamilyClient:
         self.write_session(session)
         self.save_session(session, "checkpoint")
         state = self.read_session(session)
-        for path in self.record.cells[0].list_objects(f"%2Fsessions%2F{session.id}%2F"):
-            if path.suffix == ".pack":
+        key_part = f"/sessions/{get_stored_name(self.caller.tenant, session.id)}/"
+        for path in self.record.cells[0].list_objects(".pack"):
+            if key_part in unquote(path.name):
                 with contextlib.suppress(FileNotFoundError):
                     path.unlink() if self.random.random() < 0.5 else invert_bytes(path, path.stat().st_size // 2)
                     self.record.write_event("pack_damaged", key=path.name, host=state["host"])
