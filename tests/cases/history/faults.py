@@ -451,8 +451,7 @@ class Faults:
     def lose_zone(self) -> None:
         host = self._choose_host()
         self.supervisor.excluded.add(host.name)
-        host.crash_host()
-        self._expose_hosts([host])
+        self._kill_host(host)
         path = f"zones/zone-of-{host.name}/confirm-lost"
         if not wait_until(lambda: self.cluster.call_api("POST", path, {}).status == 200, 60, 0.5):
             self.record.report_violation("zone_not_confirmed", host.name, self.cluster.call_api("POST", path, {}))
@@ -559,14 +558,20 @@ class Faults:
                 continue
             self.record.counts["damaged_file"] += 1
 
+    def _kill_host(self, host: Node) -> None:
+        """Stop the agent first: on a busy machine the search for its VMs outlasts a transfer, or even the lease."""
+        host.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.3)
+        self._expose_hosts([host], 0)
+        host.crash_host()
+        self._expose_hosts([host], 0)
+
     def crash_host(self, host: Node | None = None, erases_data: bool = False) -> None:
         host = host or self._choose_host()
         with self._keep_down([host]):
-            host.process.send_signal(signal.SIGSTOP)  # The search for its VMs can outlast a transfer.
-            host.crash_host()
+            self._kill_host(host)
             if erases_data:
                 host.erase_data()
-            self._expose_hosts([host])
 
     def erase_host(self, host: Node | None = None) -> None:
         self.crash_host(host, erases_data=True)
