@@ -37,6 +37,27 @@ followed by an eviction with retries. One run of each build.
 During the 10 s, 90% of the capacity was served. The last eviction ended after 15 s, because evictions are refused too
 and then wait for their `Retry-After`; over that time it is 59%.
 
+### A wrong guess: that the commit is the first queue
+
+That run used the operator token. With tenants' keys, 20,000 resumes a second on a quiet machine with a capacity of 4,200 collapsed
+again, with 59,594 failures. A key is checked by a quorum read before the command is proposed, so requests queued there without
+counting. A resume now counts during that check too. On the busy machine, with 20 tenants and 6,000 resumes a second for 8 s:
+
+| | Before | After |
+|---|---|---|
+| Capacity by `load cycle`, which follows the machine's load | 540/s | 760/s |
+| Served until the last eviction ended | 360/s; p99 25 s | 680/s, or 89%; p99 1.5 s |
+| 429 | 11,839; p50 8.2 s | 40,229; p50 75 ms, p99 487 ms |
+| Failed resumes; not sent | 1,252; 21,330 | 0; 0 |
+
+The run on the quiet machine was not repeated. Creates and evictions with keys are still counted only after the check.
+
+### Open: an overloaded router
+
+Behind one router with 20,000 open files and a capacity of 2,170 cycles a second, 6,500 offered resumes a second gave 6,758 closed
+connections and 61 refusals. That run predates the fix above. Probably the queue is in the router, which has only a fixed limit, and its 8,000
+clients exceed the 5,000 connections that it keeps.
+
 ## Batches
 
 A batch runs the single route's handler for each item, instead of committing one command for all. One command would save
