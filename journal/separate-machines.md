@@ -32,3 +32,8 @@ The guess that separate cores would help was wrong: the hosts were idle for 30 t
 - **A peer rarely serves a whole return.** Peers sent 8.3 GiB and missed 1,855 reads, and one read from the store decides a return's time.
 - **Drains took 83 to 138 s**, so they overlapped, and evictions took 2.6 s at p50 and 52 s at p99. Only one VM migrated.
 - The working set took 172 ms on average of a restore's 192 ms. The VM's creation took 15 ms, the manifest 14 ms, and a fault from the cache 3.8 ms, 29 times in a return.
+
+## The second question
+
+Since that run, hosts postpone the install of cached packs, keep returning sessions in a cache that is slightly too small, and hold bulk reads from a peer during a first answer. One machine
+then shows no return from the store, but its links are free. **Do those changes remove the queueing on real links?** The same 13 machines answer that.
