@@ -69,4 +69,5 @@ def test_lost_sessions():
     return f"{len(corrupt_ids)} of {SESSION_COUNT} saved sessions died; bench: {result.returncode}, check: {check_code}"
 
 
-run_case(test_lost_sessions)
+# With pins, the hosts would resume every session from their caches.
+run_case(test_lost_sessions, host_options=["read_back"])
