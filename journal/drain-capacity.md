@@ -45,3 +45,9 @@ settings, and the simulator scales it.
 ## Rolls and upgraded hosts
 
 No preference was added. A rolled host returns empty, so placement by load already sends the next batch to it until it reaches the fleet's mean. That is reasoning; the moves for each sandbox were not counted.
+
+## The full size
+
+`fleet-roll-migrating` ran once at the full size, with the scaled reads and without the reserve. Its 6,255 VMs left in 68 s: 3,479 migrated, and 2,776 were evicted with a p99 of 33 s.
+From the frozen source's capture until the destination ran took 3 ms at p50 and 5 at p99. That omits the wait for open requests and the client's retry, and coarse pages seldom leave a last round any data.
+Which migrations take beyond the goal of 40 s was not traced. The first sample after the drain has only 4,800 VMs, probably because quiet ones leave within a second, so the scenario bounds its migrations and evictions instead.
