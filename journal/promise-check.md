@@ -321,3 +321,5 @@ The cases, without the two of a starved cluster, ran once on 90c3368c. Of 555, o
 Six sweeps of 400 new `swarm` seeds had [one failure](bugs/swarm-seeds-after-the-archive.md#open).
 
 Not checked: Linux guests in a migration, a scrub after 6 hours, priority classes, the bound of `max_unsaved_age` during migrations, and separate machines.
+
+[The final audit](final-audit.md) covers all of these but the scrub and separate machines.
