@@ -83,6 +83,10 @@ pub(super) async fn send_heartbeats(link: Arc<CoordinatorLink>) -> Fenced {
             };
             match result {
                 Ok((sent_at, Ok((reply_index, reply, wall_times)))) => {
+                    if is_failing {
+                        link.state.lock().reconnected_index = reply_index;
+                        link.reconnection_signal.notify_waiters();
+                    }
                     (backoff, is_failing, last_reply_at) = (None, false, runtime.now());
                     unanswered_index.take_if(|_| sent_at == last_sent_at);
                     let granted_timeouts = reply.timeouts;

@@ -100,6 +100,8 @@ pub struct CoordinatorLink {
     inventory_signal: Notify,
     /// Signals that a heartbeat was answered with a grant.
     grant_signal: Notify,
+    /// Signals that a heartbeat was answered after earlier ones had failed.
+    reconnection_signal: Notify,
     /// The end of the latest grant on `wall_clock`, in milliseconds.
     wall_deadline_millis: AtomicI64,
     wall_clock: Mutex<forward_clock::ForwardClock>,
@@ -114,6 +116,8 @@ struct LinkState {
     stream_count: u64,
     /// The replica that gets the next request.
     current_index: usize,
+    /// The replica whose reply caused the latest `reconnection_signal`.
+    reconnected_index: usize,
     /// The highest term heard of, and its leader if that is known.
     leader: (Term, Option<usize>),
     /// The replicas whose latest answer was that they belong to another cluster.
@@ -172,6 +176,7 @@ impl CoordinatorLink {
             streams: vec![StreamPair::default(); urls.len()],
             stream_count: 0,
             current_index: registration.replica_index,
+            reconnected_index: registration.replica_index,
             leader: (Term::default(), None),
             foreign_indexes: BTreeSet::new(),
             timeouts,
@@ -192,6 +197,7 @@ impl CoordinatorLink {
             reports,
             inventory_signal: Notify::new(),
             grant_signal: Notify::new(),
+            reconnection_signal: Notify::new(),
             wall_deadline_millis: AtomicI64::new(i64::MAX),
             wall_clock: Mutex::default(),
             hardware_deadline: Mutex::default(),

@@ -1,8 +1,10 @@
 //! Committing the VMs' reports, in batches.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{LogIndex, VmEvent, VmReport};
 use sandplane_protocol::host_stream::{HostRequest, RequestFailure};
 use sandplane_protocol::node::Fenced;
@@ -92,16 +94,33 @@ pub(super) async fn call_until_committed<
     send: impl Fn(usize, Duration) -> F,
 ) -> Result<T, Fenced> {
     let (first_index, replica_count) = (link.state.lock().current_index, link.urls.len());
-    let start_attempt = |target: usize| {
+    let send_to_replica = |index: usize| {
         let timeout = {
             let state = link.state.lock();
             state.timeouts.lease_duration.max(state.get_stall_timeout())
         };
-        send((first_index + target) % replica_count, timeout)
+        send(index, timeout)
     };
+    let start_attempt = |target: usize| send_to_replica((first_index + target) % replica_count);
     let mut call = HedgedCall::new(&link.runtime, policy, replica_count);
+    // After a partition the next hedged attempt can be seconds away, and every later report waits for
+    // this call. The open attempts continue, because on a slow link they are the first to complete.
+    let send_after_reconnection = async {
+        loop {
+            link.reconnection_signal.notified().await;
+            let index = link.state.lock().reconnected_index;
+            if let Ok(committed) = send_to_replica(index).await {
+                return committed;
+            }
+        }
+    };
+    let mut send_after_reconnection = pin!(send_after_reconnection.fuse());
     loop {
-        match call.wait_for_result(&start_attempt).await.1 {
+        let result = select_biased! {
+            (_, result) = call.wait_for_result(&start_attempt).fuse() => result,
+            committed = send_after_reconnection => Ok(committed),
+        };
+        match result {
             Ok(committed) => return Ok(committed),
             Err(RequestFailure::Fenced(fenced)) => return Err(fenced),
             Err(RequestFailure::Error(error)) => tracing::debug!(%error, "report failed; retrying"),
