@@ -120,6 +120,15 @@ impl Host {
         *self.health_monitor.faults.lock()
     }
 
+    /// Returns whether the host's store has the current marker, and has missed no recent challenge.
+    pub(crate) async fn has_cluster_store(&self) -> bool {
+        let engine = &self.engine;
+        let has_marker =
+            !engine.is_marker_unconfirmed() || engine.has_cluster_marker().await.unwrap_or(false);
+        has_marker
+            && !self.health_monitor.is_store_a_copy(self.runtime.now(), engine.get_store_id())
+    }
+
     /// Answers a `FindStoreChallenge`. A miss alone proves nothing: the replica deletes the challenge
     /// after its timeout, and the request or the lookup can be later than that.
     pub(crate) async fn find_challenge(&self, nonce: u64) -> Result<bool, StoreError> {

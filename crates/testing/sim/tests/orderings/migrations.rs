@@ -219,6 +219,25 @@ fn source_that_holds_the_only_intact_copy_of_a_page_stays() {
 }
 
 #[test]
+fn source_with_a_copy_of_the_bucket_hands_no_vm_over() {
+    run_script(&create_migrating_config(), &[], async |script| {
+        script.cluster.copy_store();
+        script.cluster.set_wrong_store(FIRST_HOST, true);
+        // Its report starts a challenge. The snapshot is not recorded, so the request does not end.
+        let checkpoint = script.session.checkpoint(script.get_session().await.epoch);
+        futures::future::select(
+            Box::pin(checkpoint),
+            Box::pin(script.sleep(Duration::from_secs(5))),
+        )
+        .await;
+        let error = script.migrate().await.unwrap_err();
+        assert!(error.to_string().contains("the cluster's store"), "{error}");
+        script.cluster.set_wrong_store(FIRST_HOST, false);
+        script.check_contents(1).await;
+    });
+}
+
+#[test]
 fn drain_migrates_a_busy_vm_without_saving_it() {
     run_script(&create_migrating_config(), &["Departing { is_busy: true }"], async |script| {
         script.cluster.set_draining(1, true).await;

@@ -148,6 +148,11 @@ impl Source {
                 return Ok(encode_round(None));
             }
         }
+        // A read-back from a copy of the bucket says nothing about the pages that the destination will read.
+        if !self.host.has_cluster_store().await {
+            return Err(ErrorCode::InvalidState
+                .with_message("the source host cannot confirm that it uses the cluster's store"));
+        }
         let create_id = |number| SnapshotId::for_migration_round(slot.key.vm, number);
         let parent = if number == 1 { self.saved_id } else { Some(create_id(latest_number)) };
         let capture =
