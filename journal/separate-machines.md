@@ -37,3 +37,26 @@ The guess that separate cores would help was wrong: the hosts were idle for 30 t
 
 Since that run, hosts postpone the install of cached packs, keep returning sessions in a cache that is slightly too small, and hold bulk reads from a peer during a first answer. One machine
 then shows no return from the store, but its links are free. **Do those changes remove the queueing on real links?** The same 13 machines answer that.
+
+## The second run, at bbe16dc8
+
+One run of the whole file, on 13 new machines. One connection carried 179 MB/s between hosts with a round trip of 2.6 ms, and 95 MB/s from the store with 3.7 ms. The store's hypervisor withheld 45% of its CPU time, and it
+swapped out 18 MB/s. All 823,242 answers were right, no request was missed, and two whole sandboxes were compared.
+
+| | d3c6a4d8 | bbe16dc8 |
+|---|---|---|
+| Returns that needed a new VM: count; p50 / p99, ms | 527; 359 / 3,913 | 352; 271 / 13,585 |
+| Own cache | 355; 279 / 1,485 | 277; 226 / 1,410 |
+| Store | 168; 994 / 4,611 | 72; 2,537 / 25,300 |
+| During the upload | 600; 69 / 1,360 | 775; 73 / 12,578 |
+| Eviction, p50 / p99, s | 2.6 / 52 | 2.6 / 77 |
+| Drains, s | 83 to 138 | 166 to 331 |
+| Downloaded; uploaded, GiB | 75.0; 27.3 | 26.9; 36.8 |
+| A fault from the cache; a peer; the store, mean ms | 3.8; 63; 88 | 2.5; 346; 363 |
+
+**The answer is no.** The median and the downloads fell, and the tail is worse. The runs had different machines, so they are no controlled comparison, but the uploads are a count: they rose by 35% with a third fewer evictions.
+
+The likely mechanism, which no run has isolated, is a loop. The store takes fewer bytes than the workload dirties, so drains overlap, and up to four of the eight hosts take no session. The other caches are then far too small,
+their hosts compact to 1.5 times the live bytes, and that uploads still more. Compacting for the cache helps when the shortage is small and the uplink has room; it should stop while uploads queue. That was not built.
+
+The roofline of a return from the own cache on these links is the one-machine figure and about five round trips, or 120 ms at p50. A peer needs 56 ms more for 10 MB, and the store 26 + 105 ms.
