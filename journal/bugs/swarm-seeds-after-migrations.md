@@ -21,6 +21,7 @@ The goal of 100,000 was missed, because the sweep ran at idle priority on a satu
 | 4007638 | The same | A slow duplicate of the request missed a snapshot that was collected after the first had opened the timeline | A request whose timeline has been replaced succeeds | None |
 | 4002784, 4003730, 4007970 and five more | `rollback_to_damaged_snapshot` | The checker. The VM was gone and its host confirmed as lost, so the rollback rightly skipped the read of its snapshot. | The check exempts a VM that had crashed when its host was confirmed | Four of the seeds were run again, and pass. Of the other four it is known only that they have a `confirm-lost`. |
 | 4021679 | `not_resumable` | The simulated operator repeated a stale consent after `stale_epoch`, but not after `rollback_required` | It repeats it after both | None |
+| 4029566 at 1692c5f8 | `good_copy_not_saved` | A loss. The source of a migration was configured with a former bucket, and its read-back passed there. The cluster's bucket had that pack damaged, and the source was retired with its intact pages. | A source answers no round unless its store has the current marker and has missed no challenge. A copy with the current marker is only known once the host's first report has started a challenge. | That seed, which failed at the same step before the change; `source_with_a_copy_of_the_bucket_hands_no_vm_over` |
 
 ## Open
 
@@ -28,7 +29,6 @@ None of these has a directed test.
 
 | Seeds | Check | Cause |
 |---|---|---|
-| 4029566 at 1692c5f8 | `good_copy_not_saved` | **A possible loss.** The source of a migration was configured with a copy of the bucket, and its read-back passed there. The cluster's bucket had that pack damaged, and the source was retired with its intact pages. An eviction cannot end on such a host, but a migration does not check the source's store. The fix is to require that check before the handover. |
 | 4017149, 4022099; 4025979 at 324691e7; 4030619 at 1692c5f8 | `not_recovered` | The recovery stays in `Fencing` for 23 s or more after the last fault, and misses its bound. Three of the four were seen to continue. The slow step was not identified; [seed 3001389](swarm-seeds-after-the-archive.md#open) is probably the same. |
 | 4015629; 4029409 at 1692c5f8 | `needless_expiry` | After a recovery the agents exit and register again. With leases of about 1.2 s, the former incarnation's lease expired meanwhile, and its sessions became `unreachable`. The default lease is 120 s. |
 | 4026749 at 324691e7 | `not_resumable` | The fault generator, as in [seed 2000459](swarm-operator-errors-in-recoveries.md). All nodes recovered in a copy of the bucket, and rightly refused the original when the fault ended. |
