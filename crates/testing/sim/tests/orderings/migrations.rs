@@ -233,6 +233,8 @@ fn source_with_a_copy_of_the_bucket_hands_no_vm_over() {
         let error = script.migrate().await.unwrap_err();
         assert!(error.to_string().contains("the cluster's store"), "{error}");
         script.cluster.set_wrong_store(FIRST_HOST, false);
+        // The change restarts the agent.
+        script.sleep(Duration::from_secs(5)).await;
         script.check_contents(1).await;
     });
 }
