@@ -414,3 +414,22 @@ limit below, which had no second review. The last reviewed commit is e8e60a8.
   [a run](leases.md#chaos-under-cpu-load) still fails with `not_settled`.
 - `swarm` never gives a coordinator persistent corrupt reads. The guarantees now assume their absence.
 - While a request for a rollback is open, `check` examines the `write_sequence` of a read without a token, but not its contents.
+
+## The last changes after d3c6a4d8
+
+A model that wrote none of these changes read them, and ran nothing. Of `history/faults.py`, `check_guests.py` and the monitor it read only parts, and it did not read most of the other cases' small edits.
+
+| Change | Verdict |
+|---|---|
+| A pending report is repeated after a reconnection | Safe. It is one more hedge, which selects the current reports and ends with its call. `wait_for_result` keeps its attempts when cancelled, and is polled first. The extra attempt ignores `Fenced`, which the others still return. No test was added. |
+| A source whose store may be a copy hands no VM over | **The loss is narrowed, not closed.** An eviction needs a found challenge; a migration needs only the marker and no known miss. A miss is kept in memory for 600 s, and only a report starts a challenge. So a copy with the current marker passes after the agent's start or that timeout, until a challenge is missed. The test first causes a report and waits. The handover should need a found challenge. A refusal is not retried, and the freeze keeps its deadline of 5 s. A store outage causes a refusal only while the marker is unconfirmed. |
+| Half of `fine_pages_agree` is an expected failure | The workloads, the seed and the check of cold resumes remain. **Weaker:** the error of changing returns at 48 MiB has no upper bound. |
+| 133ceeaf, the checker of families | Stricter: only an exposed session may rewind, and every former rule has a successor. Looser on two points that excuse no rewind: a recovery's step of `rollback_count` needs no consent, and a deleted snapshot may give any status but 200. |
+| 1af98b32 | **Looser than its reason.** For about 17 s after a fault that loses a witness, it excuses the errors of every guest, not only of those that were migrating to the lost host. |
+| bbe16dc8 | Slightly looser, and required: it also exposes the sessions that were bound to the stopped agent just before the kill |
+| 4f35c549, 70fa8a89, 0301b899, 330da9e3 | As strict |
+| 3171c8c8 | The same assertions, but no longer with the default pins |
+| 1692c5f8 | Slightly looser: a second error code gets the one repeat, which must succeed |
+| a96042bd | The concurrent deletes are as strict. **The other setup is weaker:** any pinned byte suffices instead of 48 MiB, so the case can pass with most packs unpinned. |
+| Scenarios | No existing bound changed. The new `fleet-roll-migrating` tolerates a drain of 150 s as an expected failure, for a bound of 40 s. |
+| The simulated tests of `load` have 32 VMs for each host instead of 16 | The same assertions, with more spare capacity |
