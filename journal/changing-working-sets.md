@@ -6,21 +6,29 @@
 second do not fit 32 cores. `main-job.toml` keeps the working set, its changes and the store, and quarters the private data and the writes.
 
 A return to the previous host was counted as a cache hit whatever it read. The host now reports a fault that misses its cache. That showed that 21 to 23% of the returns are not served by their
-own cache, with 3 GiB for 8 sessions on average. The cause is not traced; obsolete packs and the sessions of drained hosts are candidates. The p99 of 200 ms needs 99% hits,
+own cache, with 3 GiB for 8 sessions on average. [Obsolete pages overfilled the caches](cache-retention.md#why-a-fifth-of-the-main-jobs-returns-read-the-store). The p99 of 200 ms needs 99% hits,
 so this rate decides the main job's p99 before any tuning of faults does.
+
+The file's waits have a median of 9 s and sigma 0.6, against the profile's 86 s and about 2.1, and no session is busier than another. It was not run with the profile's waits, whose tail no run of minutes reaches.
+The nearest figure is the simulated [`full-caches.toml`](cache-retention.md), in which 60% of the returns read the store, with 164 / 321 ms. e5be025f lacks the file, and its runs read this one.
 
 ## Where the time goes
 
-Stand-in processes at f39b5342, in the [three runs](earlier-benchmarks.md#the-main-job). Phases are means over all restores; the last two rows are medians of returns from the own cache.
+Stand-in processes: three runs of 100 s at f39b5342, and the [three runs](../docs/benchmarks.md#the-main-job) of 220 s at eafb80ea. Phases are means over all restores; binding and first answer are medians of returns from the own cache.
 
-| Step, ms | Measured | Modelled floor |
-|---|---|---|
-| Create the VM, beside the manifest | 6.7 to 8.0 | 0 |
-| Working set | 38 to 49 | 7 |
-| One fault from the cache, about 34 for each restore | 1.7 to 2.2 | 0.2 |
-| One fault from a peer; from the store | 11 to 17; 41 to 50 | 1; 25 |
-| Binding | 54 to 61 | 14 |
-| First answer | 93 to 100 | 34 |
+| Step, ms | f39b5342 | eafb80ea | Modelled floor |
+|---|---|---|---|
+| Create the VM, beside the manifest | 6.7 to 8.0 | 5.9 to 6.8 | 0 |
+| Working set | 38 to 49 | 23 to 26 | 7 |
+| One fault from the cache; their number for each restore | 1.7 to 2.2; 34 | 1.2 to 1.4; 28 | 0.2 |
+| One fault from a peer; from the store | 11 to 17; 41 to 50 | 3.2 to 4.5; 34 to 41 | 1; 25 |
+| Binding | 54 to 61 | 40 to 45 | 14 |
+| First answer | 93 to 100 | 61 to 66 | 34 |
+| All returns, p50 / p99, median run | 175 / 983 | 106 / 241 | 61 / 164 |
+| Returns from the store, % | 21 | 1.2 to 3.4 | |
+
+The own cache's p99 of 221 to 258 ms now decides the main job's. Its 28 sequential faults take a third of a median return. One earlier run of 130 s, before cached disk pages were [deferred](restore-cost.md), had 19 faults and 106 / 203 ms;
+the runs differ in length too, so that does not isolate the change. The remaining returns from the store were not traced. The scrub makes 92 to 96% of the downloads, 34 to 44 GiB; probably the 12% of the cache that it keeps unpinned hold the sessions that return next.
 
 A profile of returns from the own cache at 90c3368c, with its read-back, has BLAKE3 at 14%, zstd's decompression at 11%, and wakeups and task switches at about 15%.
 
