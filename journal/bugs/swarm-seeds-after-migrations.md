@@ -33,3 +33,4 @@ None of these has a directed test.
 | 4015629; 4029409 at 1692c5f8 | `needless_expiry` | After a recovery the agents exit and register again. With leases of about 1.2 s, the former incarnation's lease expired meanwhile, and its sessions became `unreachable`. The default lease is 120 s. |
 | 4026749 at 324691e7 | `not_resumable` | The fault generator, as in [seed 2000459](swarm-operator-errors-in-recoveries.md). All nodes recovered in a copy of the bucket, and rightly refused the original when the fault ended. |
 | None; found by reading | | **A possible loss** remains of seed 4029566. A host forgets a missed challenge after 600 s or a restart, and only a report starts another. A copy with the current marker passes the source's check meanwhile. The fix is to require a found challenge before the handover, as for an eviction. |
+| 5000569, the only failure of 1,200 seeds at 62ec7ba9 | `not_resumable` | A resume was refused with `rollback_required` just after a lost host had registered again and the session's epoch had risen. It resembles seed 4021679, and was not traced further. |
