@@ -223,6 +223,10 @@ pub struct AssignmentUpdate {
     /// It counts even if the update is outdated or empty.
     #[tag(4)]
     pub log: LogStatus,
+    /// The number of the cluster's [`crate::RulesVersion`], or 0 from a replica of release 0cb8704b.
+    /// It counts even if the update is outdated or empty.
+    #[tag(5, hint)]
+    pub rules_number: u32,
 }
 
 impl AssignmentUpdate {

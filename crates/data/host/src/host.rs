@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use sandplane_lifecycle::{
     AssignmentUpdate, Generation, HostLease, HostView, Instant, Intent, LogIndex, LogStatus,
-    Observation, SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
+    Observation, RulesVersion, SessionId, TimelineId, Timeouts, VmId, VmKey, VmMachine, VmSize,
 };
 use sandplane_protocol::RequestLimit;
 use sandplane_protocol::node::{HostIdentity, LogPosition};
@@ -81,6 +81,8 @@ pub(crate) struct HostState {
     pub(crate) log: LogStatus,
     /// The archived index for which the VMs wait. Unlike `log`, it has nothing from before a recovery.
     pub(crate) archived_index: LogIndex,
+    /// The highest [`AssignmentUpdate::rules_number`] that this agent has received.
+    pub(crate) rules_number: u32,
     /// Whether a recovery has replaced the log whose indexes the assignments name.
     pub(crate) is_log_replaced: bool,
     /// The timeline in the file `log-position`.
@@ -149,6 +151,7 @@ impl Host {
             applied_index: LogIndex::default(),
             log: LogStatus::default(),
             archived_index: LogIndex::default(),
+            rules_number: 0,
             is_log_replaced: false,
             stored_timeline: None,
             trusted_store_id: None,
@@ -200,6 +203,7 @@ impl Host {
     /// Applies `update` unless it is outdated.
     pub(crate) fn apply_update(self: &Arc<Self>, state: &mut HostState, update: AssignmentUpdate) {
         self.record_log_status(state, &update.log);
+        state.rules_number = state.rules_number.max(update.rules_number);
         if !update.follows(state.applied_index) {
             return;
         }
@@ -273,6 +277,7 @@ impl Host {
             incarnation: self.identity.incarnation,
             lease: state.lease,
             archived_index: state.archived_index,
+            has_version6_rules: state.rules_number >= RulesVersion::Version6.to_number(),
             idle_timeout: state.timeouts.idle_timeout,
             eviction_grace_period: self.config.eviction_grace_period,
             checkpoints: self.config.checkpoints,

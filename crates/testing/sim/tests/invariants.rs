@@ -71,6 +71,7 @@ impl Fixture {
         machine
             .assign(Arc::new(Assignment { intent: Intent::Retire, ..assignment }), runtime.now());
         let view = HostView {
+            has_version6_rules: true,
             now: runtime.now(),
             incarnation: Incarnation(1),
             lease: HostLease::default(),

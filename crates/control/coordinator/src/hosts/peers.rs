@@ -10,12 +10,13 @@ use crate::handle::ClusterHandle;
 
 impl ClusterHandle {
     /// Adds a grant to each restore of `update` whose snapshot another host may have, and to each
-    /// migration's destination.
+    /// migration's destination. Also sets the number of the rules.
     pub(crate) fn add_peer_grants(
         &self,
         state: &ClusterState,
         mut update: AssignmentUpdate,
     ) -> AssignmentUpdate {
+        update.rules_number = state.rules_version().to_number();
         for assignment in &mut update.assignments {
             if assignment.intent == Intent::Restore
                 && let Some(grant) = self.create_peer_grant(state, assignment)

@@ -73,6 +73,7 @@ pub(super) async fn register_host(
                 timeouts: get_host_timeouts(&node, host),
                 update: Box::new(AssignmentUpdate {
                     log,
+                    rules_number: state.rules_version().to_number(),
                     ..host.get_assignment_update(LogIndex::default())
                 }),
             },

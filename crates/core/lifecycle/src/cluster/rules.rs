@@ -45,6 +45,9 @@ pub enum RulesVersion {
     ///   a pending verification.
     #[tag(3)]
     Version5,
+    /// The rules of the first release after 0cb8704b. `CHANGELOG.md` lists what they change.
+    #[tag(4)]
+    Version6,
     /// Stands for the next release's version in tests of a rolling upgrade, and has the transitions of
     /// [`Self::LATEST`]. No release supports it.
     #[tag(1000)]
@@ -53,7 +56,7 @@ pub enum RulesVersion {
 
 impl RulesVersion {
     /// The latest version that this release supports.
-    pub const LATEST: Self = Self::Version5;
+    pub const LATEST: Self = Self::Version6;
     /// The version that every node supports which can connect to this release. The switch to it waits
     /// for no node.
     pub const BASELINE: Self = Self::Version5;
@@ -91,6 +94,11 @@ impl ClusterState {
     /// Returns whether the next command follows [`RulesVersion::Version5`] or a later version.
     pub fn has_version5_rules(&self) -> bool {
         self.rules_version >= RulesVersion::Version5
+    }
+
+    /// Returns whether the next command follows [`RulesVersion::Version6`] or a later version.
+    pub fn has_version6_rules(&self) -> bool {
+        self.rules_version >= RulesVersion::Version6
     }
 
     /// Refuses the agent of `host` if the current rules are newer than its `supported_rules` (R28).

@@ -63,6 +63,9 @@ pub struct HostView {
     pub lease: HostLease,
     /// The index up to which the agent knows that the log is archived.
     pub archived_index: LogIndex,
+    /// Whether the agent knows of the switch to [`crate::RulesVersion::Version6`]. Until then, it sends
+    /// only what release 0cb8704b can decode (R28).
+    pub has_version6_rules: bool,
     /// A VM without activity for this long is idle.
     pub idle_timeout: Duration,
     /// How long a forced eviction waits for open requests.

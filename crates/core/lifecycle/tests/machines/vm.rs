@@ -31,6 +31,7 @@ impl Agent {
         lease.extend(now, now, LEASE_DURATION);
         let incarnation = cluster.get_host("a").incarnation();
         let view = HostView {
+            has_version6_rules: true,
             now,
             incarnation,
             lease,

@@ -79,6 +79,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
     let mut machine = VmMachine::new(key.clone(), true, now);
     machine.assign(Arc::new(assignment), now);
     let host = HostView {
+        has_version6_rules: true,
         now,
         incarnation: Default::default(),
         lease: Default::default(),

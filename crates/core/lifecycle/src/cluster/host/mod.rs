@@ -312,6 +312,7 @@ impl Host {
             index: self.assignment_index,
             assignments,
             log: Default::default(),
+            rules_number: 0,
         }
     }
 
