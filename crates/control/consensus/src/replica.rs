@@ -239,7 +239,13 @@ impl<M: StateMachine> Replica<M> {
     /// Returns whether a write to the replica's disk, or the commit of its next entry, has been
     /// pending for longer than `request_timeout`.
     pub fn is_stalled(&self) -> bool {
-        self.node.log.progress.get_stall_duration() > self.node.config.tuning.request_timeout
+        self.get_stall_duration() > self.node.config.tuning.request_timeout
+    }
+
+    /// Returns the time for which a write to the replica's disk, or the commit of its next entry, has
+    /// been pending.
+    pub fn get_stall_duration(&self) -> std::time::Duration {
+        self.node.log.progress.get_stall_duration()
     }
 
     /// Completes when the replica has stopped because of an error, such as a failed disk write.

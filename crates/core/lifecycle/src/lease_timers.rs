@@ -25,6 +25,8 @@ struct QuorumClock {
     /// The reading of the leader's own clock at the latest confirmation.
     confirmed_at: Option<Instant>,
     now: Instant,
+    /// Set while the leader cannot commit.
+    is_paused: bool,
 }
 
 impl QuorumClock {
@@ -36,7 +38,7 @@ impl QuorumClock {
             return false;
         }
         let is_outage = gap > max_step.max(min_outage);
-        if !is_outage {
+        if !is_outage && !self.is_paused {
             self.now = self.now + gap.min(max_step);
         }
         is_outage
@@ -52,6 +54,8 @@ struct Timer {
     is_expiry_proposed: bool,
     /// The first heartbeat since `started_at` that was answered without a grant.
     first_denied_at: Option<Instant>,
+    /// When the leader first saw that a later agent of the host has registered.
+    replaced_at: Option<Instant>,
     /// The latest heartbeat whose grant waits for a renewal to commit.
     renewal_requested_at: Option<Instant>,
     /// Whether the lease was seen not to be live, so that no later term grants this generation.
@@ -69,6 +73,7 @@ impl Timer {
             started_at: now,
             is_expiry_proposed: false,
             first_denied_at: None,
+            replaced_at: None,
             renewal_requested_at: None,
             is_degraded: false,
             was_heard: false,
@@ -174,7 +179,7 @@ impl LeaseTimers {
             host.timers.retain(|_, timer| timer.is_degraded);
             host.check_at = None;
         }
-        let clock = QuorumClock { confirmed_at: None, now: self.clock.now };
+        let clock = QuorumClock { confirmed_at: None, ..self.clock };
         *self = Self { clock, hosts, ..Self::new(term) };
     }
 
@@ -186,6 +191,12 @@ impl LeaseTimers {
     /// Sets the factor by which latency between the replicas has extended their timeouts.
     pub fn set_slowdown_factor(&mut self, factor: u32) {
         self.slowdown_factor = factor;
+    }
+
+    /// Stops or continues all timers. The leader stops them while it cannot commit, because a restarted
+    /// agent needs commits to register and to adopt its VMs.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.clock.is_paused = is_paused;
     }
 
     /// Advances the timers. A quorum has just confirmed the caller's leadership in this term.
@@ -292,6 +303,10 @@ impl LeaseTimers {
             let timer = timers.get_timer(incarnation, lease, now);
             let timeouts = timeouts.with_lease_duration(lease.duration);
             timer.is_degraded = lease.state != LeaseState::Live;
+            // Only the first later agent delays the expiry, so that a crash loop still ends the lease.
+            if incarnation != host.incarnation() {
+                timer.replaced_at.get_or_insert(now);
+            }
             // A suspect lease may have been granted after the proposal that made it so.
             let proven_state = if lease.state >= LeaseState::Expired {
                 LeaseState::Expired
@@ -309,8 +324,8 @@ impl LeaseTimers {
                 let is_deferred =
                     state == LeaseState::Expired && host.is_before_upgrade(incarnation);
                 let state = if is_deferred { LeaseState::Lost } else { state };
-                let retry_deadline = counted
-                    .first_denied_at
+                // A running agent gets one suspect timeout to ask again, or to adopt the lease's VMs.
+                let retry_deadline = (counted.first_denied_at.max(counted.replaced_at))
                     .filter(|_| state >= LeaseState::Expired)
                     .map(|time| time + timeouts.silence_before(LeaseState::Suspect));
                 let silence = timeouts.silence_before(state);

@@ -95,6 +95,9 @@ impl Cluster {
         let process = state.process.insert(server.machine.start_process()).clone();
         process.runtime().spawn_detached(self.clone().supervise_node(node, process.clone()));
         drop(state);
+        if let Node::Host(number) = node {
+            self.monitor().leases.lock().observe_agent_start(number, self.world().now());
+        }
         self.observe_replicas();
     }
 

@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use sandplane_protocol::node::Register;
+use sandplane_protocol::rpc::Rpc;
+
 use crate::host_messages::HEARTBEAT_PATH;
 use crate::monitor::Obstacle;
 use crate::{Cluster, FaultKind, MessageFault, Node};
@@ -22,6 +25,13 @@ pub(crate) fn list_network_obstacles(kind: &FaultKind) -> Vec<Obstacle> {
         FaultKind::MessageLoss(_) | FaultKind::LateMessages(_) => vec![Obstacle::AllHostsCutOff],
         FaultKind::Latency(Node::Host(number), delay) => {
             vec![Obstacle::SlowHost(number, 2 * delay)]
+        }
+        FaultKind::StalledSync(node @ Node::Replica(_)) => vec![Obstacle::StalledDisk(node)],
+        FaultKind::StalledSync(Node::Host(number))
+        | FaultKind::VmErrors(number, _)
+        | FaultKind::StoppedVms(number) => vec![Obstacle::SlowAgentStart(number)],
+        FaultKind::Messages(ref path, _) if Register::PATH.contains(path) => {
+            vec![Obstacle::DelayedRegistration]
         }
         FaultKind::SlowHostLinks(_) => vec![Obstacle::AllHostsCutOff],
         FaultKind::Latency(Node::Replica(_), delay) => vec![Obstacle::SlowReplicas(2 * delay)],

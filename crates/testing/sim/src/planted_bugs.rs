@@ -193,6 +193,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r21_abandons_slow_stream", "testing/sim/tests/heartbeats.rs"),
     expect_test("r21_heartbeat_waits_behind_lost_request", "testing/sim/tests/heartbeats.rs"),
     expect_swarm("r21_counts_silence_without_quorum", P4, "unexplained_expiry", 5000),
+    expect_swarm("r21_counts_silence_without_commits", P4, "unexplained_expiry", 2000),
     expect_swarm("r21_discards_late_grant", P4, "unexplained_expiry", 1000),
     expect_swarm("r21_forgets_proposed_expiry", P3, "unbound_vm_can_run", 5000),
     expect_swarm("r21_recorded_silence_outlives_renewal", P4, "unexplained_expiry", 200),

@@ -17,6 +17,7 @@ use sandplane_testpoint::{buggify, is_bug_planted, record_coverage};
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
 use crate::hosts::{find_sender, get_host_timeouts};
+use crate::log_comparison::ComparisonStage;
 
 const MAX_CONCURRENT_PROPOSALS: usize = 256;
 /// Limit on the quorum rounds for heartbeats in one heartbeat interval.
@@ -61,12 +62,22 @@ impl LeaseController<'_> {
         term: Term,
         access: impl FnOnce(&mut LeaseTimers, &ClusterState) -> T,
     ) -> Option<T> {
+        let are_commits_blocked = self.are_commits_blocked();
         let mut timers = self.leases.timers.lock();
         if timers.term() < term {
             timers.start_term(term);
         }
         timers.set_slowdown_factor(self.cluster.replica.get_slowdown_factor());
+        timers.set_paused(are_commits_blocked);
         (timers.term() == term).then(|| self.cluster.read(|state| access(&mut timers, state)))
+    }
+
+    /// Returns whether a registration would have to wait, although quorum confirmations may succeed.
+    fn are_commits_blocked(&self) -> bool {
+        let max_delay = self.cluster.config.timeouts.heartbeat_interval();
+        (self.cluster.get_comparison_stage() == ComparisonStage::Hosts
+            || self.cluster.replica.get_stall_duration() > max_delay)
+            && !is_bug_planted("r21_counts_silence_without_commits")
     }
 
     /// Makes heartbeats that arrive close together share one quorum round. A round costs each replica

@@ -245,6 +245,35 @@ fn lease_of_an_earlier_release_does_not_expire_before_the_host_is_lost() {
 }
 
 #[test]
+fn lease_of_an_agent_that_cannot_connect_does_not_expire_under_any_rules() {
+    for version in [RulesVersion::Version2, RulesVersion::Version3, RulesVersion::Version4] {
+        let mut fixture = Fixture::with_rules(version);
+        let Command::Host(HostCommand::Register(registration)) = fixture.create_registration("a")
+        else {
+            panic!("create_registration returns a registration");
+        };
+        fixture.commit(HostCommand::Register(Registration { supported_rules: 0, ..registration }));
+        fixture.commit(Command::UpgradeRules(RulesVersion::BASELINE));
+        let expected_states = [(0, Ready), (10, Suspect), (599, Suspect), (600, Lost)];
+        Leader::new(TERM).assert_states(&mut fixture, &expected_states);
+    }
+}
+
+#[test]
+fn first_later_agent_gets_one_suspect_timeout_to_adopt_the_vms() {
+    let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
+    leader.assert_states(&mut fixture, &[(0, Ready), (122, Suspect)]);
+    let epoch = fixture.get_session().epoch().0;
+    for second in [122, 127] {
+        fixture.register_host("a");
+        leader.assert_states(&mut fixture, &[(second, Ready), (second + 4, Ready)]);
+        fixture.assert_state(SessionState::Active, epoch);
+    }
+    leader.assert_states(&mut fixture, &[(132, Ready)]);
+    fixture.assert_state(SessionState::Unreachable, epoch + 1);
+}
+
+#[test]
 fn silence_of_a_suspect_host_adds_up_over_the_terms_of_a_replica() {
     let (mut fixture, mut leader) = (Fixture::with_saved_session(), Leader::new(TERM));
     leader.assert_states(&mut fixture, &[(0, Ready), (10, Suspect), (11, Suspect)]);

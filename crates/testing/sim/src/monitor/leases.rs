@@ -18,6 +18,8 @@ use crate::{ClusterConfig, Node};
 const ROUND_TRIPS_PER_GRANT: u32 = 5;
 /// The first heartbeat that is answered after a silence gets no grant.
 const HEARTBEATS_PER_GRANT: u32 = 2;
+/// An agent without local faults sends its registration within this time.
+const AGENT_START_TIME: Duration = Duration::from_millis(500);
 
 /// A condition of the simulated world that can delay or prevent a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,12 @@ pub(crate) enum Obstacle {
     ReplicaFault(Node),
     /// No replica reaches a majority.
     NoQuorum,
+    /// This replica stores no entry, but still confirms a leader.
+    StalledDisk(Node),
+    /// A starting agent of this host may wait for its disk or its VMs.
+    SlowAgentStart(usize),
+    /// Registrations may not arrive.
+    DelayedRegistration,
 }
 
 /// The periods of true time in which obstacles existed.
@@ -80,6 +88,8 @@ pub(crate) struct LeaseMonitor {
     pub(crate) replicas: ObstacleLog,
     pub(crate) agents: ObstacleLog,
     leases: BTreeMap<usize, BTreeMap<Incarnation, LeaseTruth>>,
+    /// True time at which the running agent of each host was started.
+    agent_start_times: BTreeMap<usize, Duration>,
     timeouts: Timeouts,
     replica_count: u32,
     /// The longest round trip without faults.
@@ -90,12 +100,13 @@ pub(crate) struct LeaseMonitor {
 
 impl LeaseMonitor {
     pub(super) fn new(config: &ClusterConfig) -> Self {
-        let (network, replicas, agents, leases) = Default::default();
+        let (network, replicas, agents, leases, agent_start_times) = Default::default();
         Self {
             network,
             replicas,
             agents,
             leases,
+            agent_start_times,
             timeouts: config.timeouts,
             replica_count: config.replica_count as u32,
             round_trip_time: 2 * (config.network.max_latency + config.max_task_delay),
@@ -122,7 +133,12 @@ impl LeaseMonitor {
         }
     }
 
+    pub(crate) fn observe_agent_start(&mut self, host: usize, now: Duration) {
+        self.agent_start_times.insert(host, now);
+    }
+
     pub(crate) fn observe_agent_end(&mut self, host: usize, now: Duration) {
+        self.agent_start_times.remove(&host);
         if let Some(lease) = self.get_current_lease(host) {
             lease.agent_ended_at.get_or_insert(now);
         }
@@ -202,13 +218,23 @@ impl LeaseMonitor {
         let renewal_time = attempt_count * interval + HEARTBEATS_PER_GRANT * reply_time;
 
         let recovery_time = connect_time + renewal_time;
-        let mut explained: Vec<_> =
-            lease.agent_ended_at.map(|time| time..now).into_iter().collect();
+        let mut explained = Vec::new();
+        if let Some(end_time) = lease.agent_ended_at {
+            // The leader may count two intervals before it sees that the registration is not committed.
+            let delay = AGENT_START_TIME + reply_time + 2 * interval;
+            match self.find_registration_wait(host, delay, now) {
+                Some(wait) => explained.extend([end_time..wait.start, wait.end.max(end_time)..now]),
+                None => explained.push(end_time..now),
+            }
+        }
         let mut uncountable = Vec::new();
         for (obstacle, Range { start, end }) in periods {
             match obstacle {
                 Obstacle::SlowHost(..) | Obstacle::SlowReplicas(_)
                     if renewal_time < lease_duration => {}
+                Obstacle::StalledDisk(_)
+                | Obstacle::SlowAgentStart(_)
+                | Obstacle::DelayedRegistration => {}
                 Obstacle::ReplicaFault(_) => {
                     explained.extend([start, end].map(|time| time..time + recovery_time));
                 }
@@ -222,6 +248,36 @@ impl LeaseMonitor {
         }
         uncountable.extend([Duration::ZERO..lease.renewed_at, now..Duration::MAX]);
         renewal_time + measure_difference(&explained, &uncountable)
+    }
+
+    /// Returns the longest period, without its first `delay`, in which the running agent of `host` could
+    /// not register only because the disks of a majority of the replicas were stalled.
+    fn find_registration_wait(
+        &self,
+        host: usize,
+        delay: Duration,
+        now: Duration,
+    ) -> Option<Range<Duration>> {
+        let start_time = *self.agent_start_times.get(&host)?;
+        let mut stalls = Vec::new();
+        for (obstacle, period) in self.network.list_periods(now) {
+            match obstacle {
+                _ if period.end < start_time => {}
+                Obstacle::StalledDisk(_) => stalls.push(period),
+                Obstacle::SlowAgentStart(other) if other != host => {}
+                Obstacle::SlowAgentStart(_) | Obstacle::DelayedRegistration => return None,
+                _ => {}
+            }
+        }
+        // The periods of one replica do not overlap.
+        let periods = stalls.iter().filter_map(|stall| {
+            let present = stalls.iter().filter(|other| other.contains(&stall.start));
+            let mut end_times: Vec<_> = present.map(|other| other.end).collect();
+            end_times.sort();
+            let end_time = *end_times.iter().rev().nth(self.replica_count as usize / 2)?;
+            Some(stall.start.max(start_time) + delay..end_time)
+        });
+        periods.filter(|it| !it.is_empty()).max_by_key(|it| it.end - it.start)
     }
 }
 

@@ -261,7 +261,9 @@ impl Host {
 
     /// Returns whether `incarnation` ran an earlier release, whose agents were stopped for the upgrade.
     pub fn is_before_upgrade(&self, incarnation: Incarnation) -> bool {
-        self.upgraded_incarnation.is_some_and(|last| incarnation <= last)
+        // Such an agent cannot connect to this release, so every upgrade from its release has stopped it.
+        self.supported_rules < crate::RulesVersion::BASELINE.to_number()
+            || self.upgraded_incarnation.is_some_and(|last| incarnation <= last)
     }
 
     /// Returns all of its leases.

@@ -20,7 +20,7 @@ const MIN_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 type GenerateSequence = fn(&mut Generator<'_>, Duration) -> Vec<Fault>;
 
 /// Orders of faults that are dangerous, and that independent draws would hardly ever produce.
-const FAULT_SEQUENCES: [GenerateSequence; 17] = [
+const FAULT_SEQUENCES: [GenerateSequence; 18] = [
     |it, start| it.draw_election_after_disk_loss(start),
     |it, start| it.draw_leader_change_near_expiry(start),
     |it, start| it.draw_total_power_loss(start),
@@ -38,6 +38,7 @@ const FAULT_SEQUENCES: [GenerateSequence; 17] = [
     |it, start| it.draw_damage_after_lease_expiry(start),
     |it, start| it.draw_drain_of_silent_host(start),
     |it, start| it.draw_return_during_proposed_expiry(start),
+    |it, start| it.draw_agent_restart_without_commits(start),
 ];
 const SEQUENCE_PROBABILITY: f64 = 0.12;
 /// Applies only to the few clusters whose restored VMs take their pages from the store.
@@ -292,6 +293,17 @@ impl Generator<'_> {
             create_fault(start, timeout + self.rng.draw_millis(500..=4000), kind)
         };
         (1..self.config.replica_count).map(Node::Follower).map(draw_fault).collect()
+    }
+
+    /// An agent restarts while the followers confirm their leader but store nothing, for longer than a lease.
+    fn draw_agent_restart_without_commits(&mut self, start: Duration) -> Vec<Fault> {
+        let duration = self.config.timeouts.lease_duration + self.rng.draw_millis(2000..=8000);
+        let (crash, downtime) =
+            (create_process_crash(self.draw_host()), self.rng.draw_millis(10..=300));
+        let stalls = (1..self.config.replica_count).map(|rank| {
+            create_fault(start, duration, FaultKind::StalledSync(Node::Follower(rank)))
+        });
+        stalls.chain([create_fault(start, downtime, crash)]).collect()
     }
 
     /// For longer than its lease, a host's round trips take slightly longer than it waits before it
