@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -29,6 +30,12 @@ use crate::{ObjectCache, RestoreError, SnapshotEngine};
 /// Limit on the requests that complete one cached pack. More ranges are read as one.
 const MAX_MISSING_RANGES: usize = 4;
 
+/// Limit on each disk operation of a pin, with its wait for the pins of other evictions.
+const DISK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A disk operation has not ended in time, so the pack is read back instead.
+struct DiskStall;
+
 /// One read of a pack's cache file.
 struct Inspection {
     version: FileVersion,
@@ -46,6 +53,13 @@ fn plan_downloads(invalid_ranges: Option<&[Range<u64>]>, length: u64) -> Vec<Ran
         _ => 0..length,
     };
     vec![span]
+}
+
+/// Returns whether the pack `key`, which was verified at `version`, is durably pinned in time.
+async fn write_pin(cache: &Arc<ObjectCache>, key: &str, length: u64, version: FileVersion) -> bool {
+    let key = key.to_owned();
+    let write = async move |cache: Arc<ObjectCache>| cache.pin_pack(&key, length, version).await;
+    cache.run_unless_stalled(DISK_TIMEOUT, write).await == Some(true)
 }
 
 impl SnapshotEngine {
@@ -106,25 +120,34 @@ impl Operation<'_> {
             && matches!(source.writer, SnapshotOrigin::Template { .. })
             && let Some(version) = cache.get_file_version(&key)
         {
-            return Ok(cache.pin_pack(&key, length, version).await);
+            return Ok(write_pin(cache, &key, length, version).await);
         }
-        let mut inspection = self.inspect_cached_pack(cache, source).await;
+        let Ok(mut inspection) = self.inspect_cached_pack(cache, source).await else {
+            return Ok(false);
+        };
         let ranges = plan_downloads(inspection.as_ref().map(|it| &*it.invalid_ranges), length);
         let download_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
         if state.is_none() && (1..=max_download_bytes).contains(&download_bytes) {
             let cache_range = async |range: Range<u64>| {
                 let (data, _reservation) = self.download_pack_range(source, range.clone()).await?;
-                Ok::<_, RestoreError>(cache.store_range(&key, range.start, data).await)
+                let key = key.clone();
+                let write = async move |cache: Arc<ObjectCache>| {
+                    cache.store_range(&key, range.start, data).await
+                };
+                Ok::<_, RestoreError>(cache.run_unless_stalled(DISK_TIMEOUT, write).await)
             };
             try_join_all(ranges.into_iter().map(&cache_range)).await?;
             record_coverage("cached_pack_completed");
-            inspection = self.inspect_cached_pack(cache, source).await;
+            let Ok(repeated) = self.inspect_cached_pack(cache, source).await else {
+                return Ok(false);
+            };
+            inspection = repeated;
         }
         match inspection {
             Some(Inspection { version, invalid_ranges, checksum })
                 if invalid_ranges.is_empty() || is_bug_planted("r30_pin_is_not_verified") =>
             {
-                let is_pinned = cache.pin_pack(&key, length, version).await;
+                let is_pinned = write_pin(cache, &key, length, version).await;
                 cache.set_pin_checksum(&key, checksum);
                 Ok(is_pinned)
             }
@@ -138,14 +161,19 @@ impl Operation<'_> {
     /// Returns `None` if the pack's cache file cannot be read, or its defect cannot be located.
     async fn inspect_cached_pack(
         &self,
-        cache: &ObjectCache,
+        cache: &Arc<ObjectCache>,
         source: &PackPages,
-    ) -> Option<Inspection> {
+    ) -> Result<Option<Inspection>, DiskStall> {
         let (key, pack) = (self.format_pack_key(source), source.pack.clone());
         let _reservation = self.engine.io.reserve_buffer(IoClass::Upload, pack.length()).await;
-        let version = cache.get_file_version(&key)?;
+        let Some(version) = cache.get_file_version(&key) else { return Ok(None) };
         let length = version.length.min(pack.length());
-        let data = cache.read_range(IoClass::Upload, &key, 0..length).await?;
+        let read_key = key.clone();
+        let read = async move |cache: Arc<ObjectCache>| {
+            cache.read_range(IoClass::Upload, &read_key, 0..length).await
+        };
+        let data = cache.run_unless_stalled(DISK_TIMEOUT, read).await.ok_or(DiskStall)?;
+        let Some(data) = data else { return Ok(None) };
         let pinned_checksum = cache.get_pin_checksum(&key);
         let inspect = move || {
             // Verified bytes can only change by accident, which a fast checksum detects.
@@ -160,7 +188,7 @@ impl Operation<'_> {
             };
             Some(Inspection { version, invalid_ranges, checksum })
         };
-        self.engine.io.compute(IoClass::Upload, CpuWork::Serialize(length), inspect).await
+        Ok(self.engine.io.compute(IoClass::Upload, CpuWork::Serialize(length), inspect).await)
     }
 
     async fn download_pack_range(

@@ -12,6 +12,7 @@ mod pins;
 mod removal;
 mod retention;
 mod space;
+mod stalls;
 mod writes;
 
 use std::io;
@@ -33,7 +34,8 @@ pub use self::names::format_cache_file_name;
 use self::names::{FILE_EXTENSION, parse_file_owner};
 pub use self::pins::CachePin;
 pub use self::space::SpaceClaim;
-use crate::io::{IoClass, PrioritySemaphore};
+use self::stalls::DiskSlots;
+use crate::io::IoClass;
 
 /// Writes beyond this many pending bytes are dropped, so that a slow disk delays no transfer.
 const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
@@ -49,7 +51,7 @@ pub struct ObjectCache {
     capacity_bytes: u64,
     index: Mutex<Index>,
     pending_writes: Arc<Semaphore>,
-    bulk_disk_slots: PrioritySemaphore,
+    bulk_disk_slots: DiskSlots,
     /// Held from measuring the free space until the evicted files are removed.
     space_check: tokio::sync::Mutex<()>,
     /// The size that the free space allowed at its last measurement.
@@ -84,12 +86,12 @@ impl ObjectCache {
         capacity_bytes: u64,
     ) -> (Arc<Self>, CachePin) {
         let cache = Self {
+            bulk_disk_slots: DiskSlots::new(runtime.clone(), MAX_BULK_DISK_OPERATIONS),
             runtime,
             disk,
             capacity_bytes,
             index: Mutex::default(),
             pending_writes: Arc::new(Semaphore::new(MAX_PENDING_WRITE_BYTES)),
-            bulk_disk_slots: PrioritySemaphore::new(MAX_BULK_DISK_OPERATIONS),
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),
             pinned_limit_bytes: AtomicU64::new(u64::MAX),

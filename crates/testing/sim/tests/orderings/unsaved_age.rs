@@ -6,7 +6,7 @@ use sandplane_lifecycle::{CheckpointPolicy, SessionState};
 use sandplane_protocol::api::ResumeSession;
 use sandplane_sim::ClusterConfig;
 
-use crate::script::{Script, create_config, run_script};
+use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
 const MAX_AGE_SECONDS: u64 = CheckpointPolicy::DEFAULT.max_unsaved_age.as_secs();
 
@@ -78,5 +78,30 @@ fn an_owner_raises_the_bound_and_turns_it_off() {
         script.client.set_max_unsaved_age(&script.id, Some(0)).await.unwrap();
         script.rewrite_page(200).await;
         assert_eq!(script.count_writes_lost_in_crash().await, 200);
+    });
+}
+
+#[test]
+fn pins_on_a_stalled_disk_block_neither_checkpoints_nor_the_eviction() {
+    let mut config = create_default_config();
+    config.engine.pins_packs = true;
+    // Each page has its own pack, so the pins occupy every disk slot.
+    (config.engine.pack_bytes, config.engine.frame_bytes) = (4096, 4096);
+    run_script(&config, &[], async |script| {
+        for page_index in 1..8 {
+            script.write_page(page_index).await;
+        }
+        script.save_checkpoint().await;
+        let stall_end = script.cluster.world().now() + Duration::from_secs(400);
+        script.cluster.get_machine(FIRST_HOST).disk().stall_syncs(Duration::from_secs(400));
+        // The early pins start at three quarters of the idle timeout.
+        script.sleep(Duration::from_secs(240)).await;
+        let saved_id = script.get_session().await.saved_snapshot.unwrap().id;
+        script.rewrite_page(MAX_AGE_SECONDS).await;
+        let current_id = script.get_session().await.saved_snapshot.unwrap().id;
+        assert_ne!(saved_id, current_id, "the writes are unsaved");
+        script.start_eviction().await;
+        script.check_saved_contents().await;
+        script.sleep(stall_end - script.cluster.world().now()).await;
     });
 }
