@@ -45,6 +45,7 @@ mod sparse;
 mod starvation;
 mod supervisor;
 mod template;
+mod virtqueues;
 
 pub use driver::open_qemu_driver;
 pub use error::QemuError;

@@ -28,10 +28,12 @@ use crate::channel::Ports;
 use crate::confinement::Confinement;
 use crate::console::Console;
 use crate::migration_stream::has_pending_output;
+use crate::network_link::NetworkLink;
 use crate::qmp::QmpClient;
 use crate::registers::{CpuState, is_apic_disabled, may_have_halted, parse_cpu_states};
 use crate::serial_port::{SerialPort, create_socket_pair};
 use crate::starvation::{StarvationDetector, read_cpu_time};
+use crate::virtqueues::{MemoryLayout, UsedIndexes};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// QEMU continues blocked output within two iterations of its main loop after a socket has been
@@ -79,6 +81,10 @@ pub(crate) struct Machine {
     handled_port_reset_count: u64,
     console: Console,
     error_log: File,
+    memory: File,
+    memory_layout: MemoryLayout,
+    /// Those of the latest saved or loaded stream, unless the guest has executed since.
+    saved_indexes: UsedIndexes,
 }
 
 /// Returns a path by which this process and its unconfined children can open `file`.
@@ -161,6 +167,9 @@ impl Machine {
             is_started_by_boot: matches!(config.start_mode, StartMode::Boot(_)),
             console,
             error_log,
+            memory: config.devices.memory.try_clone()?,
+            memory_layout: MemoryLayout::new(&config.settings.machine_type, config.memory_bytes),
+            saved_indexes: UsedIndexes::default(),
         })
     }
 
@@ -218,6 +227,7 @@ impl Machine {
     }
 
     pub(crate) async fn resume(&mut self) -> io::Result<()> {
+        self.saved_indexes = UsedIndexes::default();
         self.execute("cont", json!({})).await?;
         self.ports.iter().for_each(SerialPort::resume);
         Ok(())
@@ -314,23 +324,44 @@ impl Machine {
         // Reading the registers also merges the emulator's pending SSE exception flags into MXCSR,
         // which a migration does not do.
         self.quit_if_halted().await?;
-        self.drain_output().await?;
+        self.quiesce_devices().await?;
         let (mut socket, uri) = self.create_migration_socket().await?;
         let mut stream = Vec::new();
         // QEMU writes the stream under its global lock, so a full socket can block the reply to `migrate`.
         tokio::try_join!(self.run_migration(uri), socket.read_to_end(&mut stream))?;
-        match has_pending_output(&stream)? {
-            true => Err(io::Error::other("QEMU has saved a port with pending output")),
-            false => Ok(stream.into()),
+        if has_pending_output(&stream)? {
+            return Err(io::Error::other("QEMU has saved a port with pending output"));
         }
+        self.saved_indexes = UsedIndexes::read(&stream, &self.memory, self.memory_layout)?;
+        Ok(stream.into())
     }
 
-    /// Waits until the output rings of a stopped guest are empty.
+    /// Fails if a device has changed the memory since the stream was saved or loaded.
+    pub(crate) fn verify_memory(&self) -> io::Result<()> {
+        self.saved_indexes.verify_unchanged(&self.memory)
+    }
+
+    /// Waits until no device of a stopped guest can write its memory.
+    ///
+    /// `stop` has completed the disk's requests, paused the ports' input, and made the network card
+    /// refuse frames. Only the output of the ports and of the card continues. The machine's other
+    /// devices, the UART among them, access memory only while a CPU executes.
+    async fn quiesce_devices(&mut self) -> io::Result<()> {
+        let ports = self.ports.clone();
+        ports.network.iter().try_for_each(|link| link.set_discarding(true))?;
+        let result = self.drain_output().await;
+        result.and(ports.network.iter().try_for_each(|link| link.set_discarding(false)))
+    }
+
+    /// Waits until QEMU has no pending output. The link must be discarding.
     async fn drain_output(&mut self) -> io::Result<()> {
         let (mut previous_total_bytes, mut command_count) = (None, 0);
         loop {
             let total_bytes: u64 = self.ports.iter().map(SerialPort::drain_output).sum();
-            if previous_total_bytes.replace(total_bytes) != Some(total_bytes) {
+            let was_link_writable =
+                self.ports.network.as_ref().map_or(Ok(true), NetworkLink::discard_backlog)?;
+            if previous_total_bytes.replace(total_bytes) != Some(total_bytes) || !was_link_writable
+            {
                 command_count = 0;
             } else if command_count == OUTPUT_FLUSH_COMMAND_COUNT {
                 return Ok(());
@@ -364,7 +395,11 @@ impl Machine {
         self.execute("migrate-incoming", json!({ "uri": uri })).await?;
         // QEMU closes the socket before the stream's trailing description, and reports any failure.
         let send_stream = async move { socket.write_all(stream).await.ok() };
-        tokio::join!(send_stream, self.wait_for_status_other_than("inmigrate")).1
+        tokio::join!(send_stream, self.wait_for_status_other_than("inmigrate")).1?;
+        // Only QEMU decides whether a snapshot loads.
+        self.saved_indexes =
+            UsedIndexes::read(stream, &self.memory, self.memory_layout).unwrap_or_default();
+        Ok(())
     }
 
     /// Returns a socket, and the URI of its other end. From version 11, QEMU accepts no file as a descriptor.

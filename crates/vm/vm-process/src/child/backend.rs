@@ -31,8 +31,8 @@ pub struct BackendContext {
 pub struct PausedGuest {
     /// Its processor and device state.
     pub device_state: Bytes,
-    /// Resumes the guest when it is dropped.
-    pub guard: Box<dyn Send>,
+    /// Resumes the guest, as dropping it does. It fails if the memory no longer matches `device_state`.
+    pub resume: Box<dyn FnOnce() -> Result<(), VmError> + Send>,
 }
 
 /// Executes the guest of a VM process. The process does the fencing, the paging and the captures.

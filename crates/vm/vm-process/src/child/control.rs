@@ -112,10 +112,8 @@ async fn apply_command(
             if !server.vm.run.is_frozen() {
                 copy_mapped_memory(server, ProcessPages::preserve_changed_memory).await;
             }
-            return reply.map_err(|error| {
-                store.release_capture(number);
-                VmError::from_io("share the VM's files", error)
-            });
+            let reply = reply.map_err(describe_failure("share the VM's files"));
+            return (paused.resume)().and(reply).inspect_err(|_| store.release_capture(number));
         }
         Command::ReadCapture(number, device, pages) => {
             return Ok(Frame::new(Reply::Done, store.read_capture(number, device, &pages)?));

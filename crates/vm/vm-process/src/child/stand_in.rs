@@ -111,7 +111,10 @@ impl LoadedGuest for StandIn {
     /// The guest cannot execute while the caller has the thread.
     async fn pause_guest(&self) -> Result<PausedGuest, VmError> {
         self.guest.make_background_writes();
-        Ok(PausedGuest { device_state: self.guest.save_device_state(), guard: Box::new(()) })
+        Ok(PausedGuest {
+            device_state: self.guest.save_device_state(),
+            resume: Box::new(|| Ok(())),
+        })
     }
 
     async fn serve_connection(&self, stream: UnixStream) {

@@ -425,7 +425,11 @@ impl LoadedGuest for Controller {
         // The woken loop resumes the guest once it gets the lock.
         self.allowed_run.send_modify(|_| ());
         let device_state = result.map_err(describe_failure("save the guest"))?;
-        Ok(PausedGuest { device_state, guard: Box::new(state) })
+        let resume = Box::new(move || {
+            let result = state.machine.as_ref().map_or(Ok(()), Machine::verify_memory);
+            Ok(result.map_err(describe_failure("save the guest"))?)
+        });
+        Ok(PausedGuest { device_state, resume })
     }
 
     async fn serve_connection(&self, stream: UnixStream) {

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use sandplane_vm::Device;
 use sandplane_vm_process::ProcessVm;
 
 use super::devices::Devices;
@@ -12,6 +14,7 @@ use crate::arguments::{MachineConfig, StartMode};
 use crate::boot::BootLayout;
 use crate::device_state::DeviceState;
 use crate::machine::Machine;
+use crate::virtqueues::{MemoryLayout, plan_transmit_repair};
 
 const BOOT_TIMEOUT_MEMORY_BYTES: u64 = 2 << 30;
 
@@ -46,10 +49,10 @@ impl Launcher {
     }
 
     /// Returns a stopped machine that has the restored pages and `state`. It uses `spare_machine`,
-    /// which was spawned with [`StartMode::Incoming`], if it can.
+    /// which was spawned with [`StartMode::Incoming`], if it can. It repairs `state` if that is needed.
     pub(super) async fn restore_machine(
         &self,
-        state: &DeviceState,
+        state: &mut DeviceState,
         spare_machine: Option<Machine>,
     ) -> io::Result<Machine> {
         let mut machine = match (&state.stream, &state.boot_layout) {
@@ -65,10 +68,31 @@ impl Launcher {
                 machine
             }
         };
+        if let Some(stream) = &mut state.stream {
+            self.repair_transmit_queue(stream).await?;
+        }
         self.devices.load_pages().await?;
         if let Some(stream) = &state.stream {
             machine.load_state(stream).await?;
         }
         Ok(machine)
+    }
+
+    /// The repaired page is dirty, so the next snapshot needs no repair.
+    async fn repair_transmit_queue(&self, stream: &mut Bytes) -> io::Result<()> {
+        let pages = &self.vm.pages;
+        let layout =
+            MemoryLayout::new(&self.settings.machine_type, pages.geometry().size.memory_bytes);
+        let read_index = |offset| async move {
+            let mut bytes = [0; 2];
+            pages.read_device(Device::Memory, offset, &mut bytes).await?;
+            Ok(u16::from_le_bytes(bytes))
+        };
+        if let Some(repair) = plan_transmit_repair(stream, layout, read_index).await? {
+            let bytes = repair.used_index.to_le_bytes();
+            pages.write_device(Device::Memory, repair.used_index_offset, &bytes).await?;
+            *stream = repair.stream;
+        }
+        Ok(())
     }
 }

@@ -110,7 +110,7 @@ impl Supervisor {
         })
     }
 
-    async fn load_state(&self, state: DeviceState, settings: QemuSettings) -> io::Result<()> {
+    async fn load_state(&self, mut state: DeviceState, settings: QemuSettings) -> io::Result<()> {
         let (devices, spare_machine) = match self.spare.lock().take() {
             Some((devices, machine)) => (devices, Some(machine)),
             None => (Devices::create(self.config.restore_mode, &self.context)?, None),
@@ -120,7 +120,7 @@ impl Supervisor {
         let token = CancellationToken::new();
         *self.load.lock() = Some(Load { devices, cancellation: token.clone(), controller: None });
 
-        let restore = launcher.restore_machine(&state, spare_machine);
+        let restore = launcher.restore_machine(&mut state, spare_machine);
         let result = token.run_until_cancelled(restore).await.filter(|_| !token.is_cancelled());
         let mut load = self.load.lock();
         let (machine, load) = result

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Buf;
 use rustix::process::{Pid, Signal, kill_process};
 use sandplane_lifecycle::NetworkPolicy;
 use sandplane_network::GatewaySettings;
 use sandplane_runtime_tokio::read_boot_clock;
-use sandplane_vm::{Vm, VmDriver};
+use sandplane_vm::{Device, Vm, VmDriver};
 use sandplane_vm_qemu::{HardwareVersion, QemuSettings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -17,10 +19,13 @@ use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use crate::guests::{run_shell, wait_for_guest};
 use crate::machines::QemuMachine;
 use crate::support::*;
-use crate::template::{Snapshot, build_snapshot, get_settings, get_template};
+use crate::template::{GUEST_SIZE, Snapshot, build_snapshot, get_settings, get_template};
 
 test_both_modes!(
     connections_survive_a_capture_and_fail_after_a_restore => check_restore(Mode::default()),
+    capture_leaves_no_frame_pending => check_pending_frame(Mode::default()),
+    capture_fails_if_a_ring_advances_after_the_save => check_late_completion(Mode::default()),
+    snapshot_with_late_transmissions_is_repaired => check_repair(Mode::default()),
 );
 
 /// Logs what it receives, and how its connection ends. An IPv6 socket makes its IPv4 connection.
@@ -41,6 +46,19 @@ import os, socket, sys, threading
 client, data = socket.create_connection(("server.test", int(sys.argv[1]))), os.urandom(4 << 20)
 threading.Thread(target=lambda: (client.sendall(data), client.shutdown(socket.SHUT_WR))).start()
 print(client.makefile("rb").read() == data)
+"#;
+/// Sends datagrams until its socket stays full. After `/run/continue` appears, it logs `sent` once the
+/// card has completed every frame.
+const FLOOD_SENDER: &str = r#"
+import fcntl, os, select, socket, sys, termios, time
+sender, SO_SNDBUFFORCE = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), 32
+sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 20)
+while select.select([], [sender], [], 2)[1]:
+    sender.sendto(bytes(30000), (sys.argv[1], int(sys.argv[2])))
+print("full", flush=True)
+while not os.path.exists("/run/continue") or any(fcntl.ioctl(sender, termios.TIOCOUTQ, bytes(4))):
+    time.sleep(0.1)
+print("sent", flush=True)
 "#;
 
 struct Network {
@@ -84,6 +102,29 @@ impl Network {
         stream
     }
 
+    /// Returns a guest whose gateway is stopped, and whose card has many frames left to transmit.
+    async fn start_congested_vm<const IS_LAZY: bool>(
+        &self,
+        machine: &QemuMachine<IS_LAZY>,
+    ) -> Arc<dyn Vm> {
+        let vm = self.start_vm(get_template().await, 1).await;
+        let address = run_shell(&*vm, "getent hosts server.test | cut -d' ' -f1").await;
+        kill_process(find_gateway(machine.find_pids().await[0]).unwrap(), Signal::STOP).unwrap();
+        let command =
+            format!("python3 -c '{FLOOD_SENDER}' {address} {} >/run/ip4 2>&1 &", self.port);
+        run_shell(&*vm, &command).await;
+        run_shell(&*vm, "until [ -s /run/ip4 ]; do sleep 0.1; done").await;
+        wait_for_log(&*vm, 4, "full").await;
+        vm
+    }
+
+    /// Fails unless a guest of [`Self::start_congested_vm`] completes its frames, and can transfer more.
+    async fn check_congested_vm(&self, vm: &dyn Vm) {
+        run_shell(vm, "touch /run/continue").await;
+        wait_for_log(vm, 4, "sent").await;
+        self.check_echo(vm, async {}).await;
+    }
+
     /// Runs `operation` during the transfer.
     async fn check_echo(&self, vm: &dyn Vm, operation: impl Future<Output = ()>) {
         let echo_data = async {
@@ -120,6 +161,75 @@ fn find_gateway(supervisor: Pid) -> Option<Pid> {
             && read_file("cmdline").contains("network-gateway")
     });
     Pid::from_raw(entry?.file_name().to_str()?.parse().ok()?)
+}
+
+/// Returns the position of the transmit queue's next index in `device_state`, and the address of its
+/// used index.
+fn locate_transmit_indexes(device_state: &[u8]) -> (usize, u64) {
+    let find_end = |start: usize, pattern: &[u8]| {
+        start + memchr::memmem::find(&device_state[start..], pattern).unwrap() + pattern.len()
+    };
+    // The card has three queues, and the first has 256 entries.
+    let queues_position = find_end(find_end(0, b"/virtio-net\0"), &[0, 0, 0, 3, 0, 0, 1, 0]);
+    let rings_position = find_end(queues_position, b"virtio/virtqueues\0\0\0\x01");
+    (queues_position + 24, (&device_state[rings_position + 24..]).get_u64() + 2)
+}
+
+async fn check_pending_frame<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let network = Network::start(&machine, &[]).await;
+    for is_frozen in [false, true] {
+        let (vm, mut snapshot) =
+            (network.start_congested_vm(&machine).await, get_template().await.clone());
+        if is_frozen {
+            vm.freeze().await.unwrap();
+        }
+        snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+        vm.freeze().await.unwrap();
+        vm.run(PERIOD).await.unwrap();
+        network.check_congested_vm(&*vm).await;
+        destroy_vm(&*network.driver, &create_key(1)).await;
+        network.check_congested_vm(&*network.start_vm(&snapshot, 2).await).await;
+        destroy_vm(&*network.driver, &create_key(2)).await;
+    }
+}
+
+async fn check_late_completion<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let network = Network::start(&machine, &[]).await;
+    let vm = network.start_vm(get_template().await, 1).await;
+    run_shell(&*vm, "true").await;
+    vm.freeze().await.unwrap();
+    let (_, address) = locate_transmit_indexes(&capture(&*vm, 1, None).await.info().device_state);
+    let [_, qemu] = machine.find_pids().await;
+    let arguments = fs::read_to_string(format!("/proc/{qemu}/cmdline")).unwrap();
+    let descriptor = arguments.split_once("mem-path=/proc/self/fd/").unwrap().1.split(',').next();
+    let path = format!("/proc/{qemu}/fd/{}", descriptor.unwrap());
+    let memory = fs::File::options().write(true).open(path).unwrap();
+    memory.write_all_at(&[0x77; 2], address).unwrap();
+    let result = vm.capture(create_snapshot_id(2), Some(create_snapshot_id(1)), false).await;
+    assert_failed(result.map(drop), "after the device state was saved");
+}
+
+/// Earlier releases saved the stream before the card's last transmissions, and the memory after them.
+async fn check_repair<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
+    let (network, mut snapshot) =
+        (Network::start(&machine, &[]).await, get_template().await.clone());
+    let vm = network.start_congested_vm(&machine).await;
+    snapshot.apply_capture(&*capture(&*vm, 1, None).await).await;
+    destroy_vm(&*network.driver, &create_key(1)).await;
+    let mut device_state = snapshot.device_state.to_vec();
+    let (position, address) = locate_transmit_indexes(&device_state);
+    let next_index = (&device_state[position..]).get_u16() - 5;
+    device_state[position..][..2].copy_from_slice(&next_index.to_be_bytes());
+    snapshot.device_state = device_state.into();
+    network.check_congested_vm(&*network.start_vm(&snapshot, 2).await).await;
+
+    let unstarted = network.driver.create_vm(&create_key(3), GUEST_SIZE.into()).await.unwrap();
+    snapshot.restore(&*unstarted, Some(create_snapshot_id(1))).await.unwrap();
+    let captured = capture(&*unstarted, 2, Some(1)).await;
+    let changed_pages = Vec::from_iter(&captured.info().pages[Device::Memory as usize]);
+    assert_eq!(changed_pages, [(address / PAGE as u64) as u32]);
+    snapshot.apply_capture(&*captured).await;
+    network.check_congested_vm(&*network.start_vm(&snapshot, 4).await).await;
 }
 
 async fn check_restore<const IS_LAZY: bool>(machine: QemuMachine<IS_LAZY>) {
