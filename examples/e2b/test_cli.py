@@ -40,6 +40,13 @@ class CliTest(unittest.TestCase):
             output, _ = process.communicate(b"2\n", timeout=TIMEOUT)
         self.assertEqual((process.returncode, output), (0, b"2\n"))
 
+    def test_exec_fails_after_a_closed_output_has_killed_its_command(self) -> None:
+        command = ["sandplane", "session", "exec", self.session_id, "yes"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            assert process.stdout
+            process.stdout.close()
+            self.assertEqual(process.wait(TIMEOUT), 255)
+
     def test_cp_copies_a_file_and_a_failure_keeps_the_target(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         path, data = directory / "a b&c", os.urandom(300_000)

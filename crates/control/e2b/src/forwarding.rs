@@ -84,7 +84,8 @@ impl Adapter {
             let mut delivery = self.send_request(id, &binding, fence, path_prefix, request).await;
             match &mut delivery {
                 Ok(Delivery::Answered(response)) => {
-                    _ = response.extensions_mut().insert(rollback_count)
+                    response.extensions_mut().insert(rollback_count);
+                    response.extensions_mut().insert(binding);
                 }
                 Ok(Delivery::Refused(_)) => self.sessions.remove_session(id),
                 Err(_) => {}

@@ -1,6 +1,7 @@
 //! Continuing a command's stream after its connection to the guest has ended, as in a migration.
 //!
-//! The agent names the position of each event, so the client gets every byte once.
+//! The agent names the position of each event, so the client gets every byte once. It keeps the
+//! output that the adapter has not acknowledged.
 //!
 //! A pause waits for the guest's open requests, so an idle stream closes its connection during one.
 
@@ -10,12 +11,14 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use futures::stream;
-use http::HeaderValue;
+use http::header;
+use parking_lot::Mutex;
 use sandplane_guest_agent::{
-    CONNECT_PATH, CommandEvents, EVENT_OFFSETS_HEADER, StreamCut, encode_response_frame,
-    is_streaming_call,
+    Acknowledger, CONNECT_PATH, CommandEvents, EVENT_OFFSETS_HEADER, StreamCut,
+    encode_response_frame, is_streaming_call,
 };
 use sandplane_lifecycle::SessionId;
+use sandplane_protocol::api::Binding;
 use sandplane_runtime::{Backoff, Body, ConnectionFailure, Instant, Request, Response};
 use serde_json::Value;
 
@@ -59,35 +62,69 @@ impl Adapter {
         id: &SessionId,
         mut request: Request,
     ) -> Result<Response, E2bError> {
-        request.headers_mut().insert(EVENT_OFFSETS_HEADER, HeaderValue::from(1));
+        CommandEvents::add_request_headers(request.headers_mut(), self.runtime.random_u64());
         let failure = request.extensions().get().cloned().unwrap_or_default();
-        let mut response = self.forward_request(id, "", request).await?;
+        let (mut head, body) = self.forward_request(id, "", request).await?.into_parts();
         // The agent of an earlier template names no offsets.
-        let agent_start_id = response.headers_mut().remove(EVENT_OFFSETS_HEADER);
-        let Some((agent_start_id, &RollbackCount(rollback_count))) =
-            agent_start_id.zip(response.extensions().get())
+        let has_offsets = head.headers.contains_key(EVENT_OFFSETS_HEADER);
+        let (true, Some(RollbackCount(rollback_count)), Some(binding)) =
+            (has_offsets, head.extensions.remove(), head.extensions.remove())
         else {
-            return Ok(response);
+            return Ok(Response::from_parts(head, body));
         };
-        let cancellation = response.extensions_mut().remove();
-        Ok(response.map(|body| {
-            let stream = CommandStream {
-                adapter: self.clone(),
-                id: id.clone(),
-                rollback_count,
-                failure,
-                events: CommandEvents::new(body, Some(agent_start_id)),
-                cancellation,
-                event_time: self.runtime.now(),
-            };
-            Body::from_stream(stream::try_unfold(Some(stream), async |stream| {
-                let Some(mut stream) = stream else { return Ok::<_, StreamCut>(None) };
-                let message = stream.read_message().await?;
-                let has_ended = message.get("event").is_none();
+        let (events, acknowledger) = CommandEvents::new(&mut head.headers, body);
+        if let Some(acknowledger) = acknowledger {
+            let task =
+                self.clone().acknowledge_output(id.clone(), rollback_count, binding, acknowledger);
+            self.runtime.spawn_detached(task);
+        }
+        let stream = CommandStream {
+            adapter: self.clone(),
+            id: id.clone(),
+            rollback_count,
+            failure,
+            events,
+            cancellation: head.extensions.remove(),
+            event_time: self.runtime.now(),
+        };
+        let frames = stream::try_unfold(Some(stream), async |stream| {
+            let Some(mut stream) = stream else { return Ok::<_, StreamCut>(None) };
+            let message = stream.read_message().await?;
+            let has_ended = message.get("event").is_none();
 
-                Ok(Some((encode_response_frame(&message), (!has_ended).then_some(stream))))
-            }))
-        }))
+            Ok(Some((encode_response_frame(&message), (!has_ended).then_some(stream))))
+        });
+        Ok(Response::from_parts(head, Body::from_stream(frames)))
+    }
+
+    /// Asks the coordinators only once `binding` has failed, and resumes no sandbox.
+    async fn acknowledge_output(
+        self: Arc<Self>,
+        id: SessionId,
+        rollback_count: u64,
+        binding: Binding,
+        acknowledger: Acknowledger,
+    ) {
+        let (adapter, id, binding) = (&self, &id, &Mutex::new(binding));
+        let post_path = move |path: String| async move {
+            let Binding { url, token, .. } = binding.lock().clone();
+            let request = http::Request::post(url + &path)
+                .header(header::AUTHORIZATION, token.to_header_value());
+            let Ok(request) = request.body(Body::empty()) else { return false };
+            adapter.runtime.send(request).await.is_ok_and(|it| it.status().is_success())
+        };
+        let send_request = move |request: Request| async move {
+            let path = request.uri().to_string();
+            if post_path(path.clone()).await {
+                return true;
+            }
+            let session = adapter.find_session(id).await.ok();
+            let session = session.filter(|it| it.rollback_count == rollback_count);
+            let Some(latest) = session.and_then(|it| it.binding) else { return false };
+            *binding.lock() = latest;
+            post_path(path).await
+        };
+        acknowledger.send_acknowledgements(send_request).await;
     }
 }
 

@@ -1,21 +1,26 @@
 //! A client's view of a command's stream, which a later connection can continue.
 
 use axum::body::Body;
-use http::{HeaderValue, Request, Response, header};
+use http::{HeaderMap, HeaderValue, Request, Response, header};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
+use crate::acknowledgements::{Acknowledger, ReadProgress};
 use crate::connect::{FrameReader, STREAM_CONTENT_TYPE, encode_message_frame};
-use crate::{EVENT_OFFSETS_HEADER, OFFSET_FIELD, REPLAY_OFFSET_HEADER};
+use crate::process::{GAP_MESSAGE, is_gap_event};
+use crate::{EVENT_OFFSETS_HEADER, OFFSET_FIELD, READER_ID_HEADER, REPLAY_OFFSET_HEADER};
 
 /// The path of the call that opens another stream of a command.
 pub const CONNECT_PATH: &str = "/process.Process/Connect";
+/// The code of the error that ends a stream whose continuation lacks output.
+pub const DATA_LOSS_CODE: &str = "data_loss";
 
 /// A command's stream has ended before its last message.
 #[derive(Debug, thiserror::Error)]
 #[error("the command's stream was cut: {0}")]
 pub struct StreamCut(String);
 
-/// Yields each message of a command once, over any number of connections.
+/// Yields each message of a command once, over any number of connections, or ends with an error.
 pub struct CommandEvents {
     messages: FrameReader,
     /// `None` unless the request had [`EVENT_OFFSETS_HEADER`], and the agent knows that.
@@ -23,17 +28,79 @@ pub struct CommandEvents {
     pid: Option<u64>,
     replay_offset: Option<u64>,
     has_exit_code: bool,
+    /// `None` unless the agent holds output for this reader.
+    reader: Option<(u64, watch::Sender<ReadProgress>)>,
+    /// No output has followed the connection's start event. Only there can an agent report a gap.
+    is_at_start: bool,
+    is_continued: bool,
+    /// The first connection began after output had been discarded.
+    has_initial_gap: bool,
 }
 
 impl CommandEvents {
-    /// Reads `body`. `agent_start_id` is its response's [`EVENT_OFFSETS_HEADER`].
-    pub fn new(body: Body, agent_start_id: Option<HeaderValue>) -> Self {
-        let messages = FrameReader::from_response(body);
-        Self { messages, agent_start_id, pid: None, replay_offset: None, has_exit_code: false }
+    /// Adds the headers with which a request for a stream can be continued. `reader_id` is random.
+    pub fn add_request_headers(headers: &mut HeaderMap, reader_id: u64) {
+        headers.insert(EVENT_OFFSETS_HEADER, 1.into());
+        headers.insert(READER_ID_HEADER, reader_id.into());
+    }
+
+    /// Reads the response to such a request, and removes the headers that answer those. The caller
+    /// runs the [`Acknowledger`], which the agent of an earlier template does not need.
+    pub fn new(headers: &mut HeaderMap, body: Body) -> (Self, Option<Acknowledger>) {
+        let reader_id =
+            headers.remove(READER_ID_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
+        let (sender, progress) = watch::channel(ReadProgress::default());
+        let events = Self {
+            messages: FrameReader::from_response(body),
+            agent_start_id: headers.remove(EVENT_OFFSETS_HEADER),
+            pid: None,
+            replay_offset: None,
+            has_exit_code: false,
+            reader: reader_id.map(|id| (id, sender)),
+            is_at_start: true,
+            is_continued: false,
+            has_initial_gap: false,
+        };
+        (events, reader_id.map(|reader_id| Acknowledger { reader_id, progress }))
+    }
+
+    /// Wakes the [`Acknowledger`] only once an acknowledgement is due.
+    fn publish_progress(&self, is_waiting: bool) {
+        let Some((_, sender)) = &self.reader else { return };
+        sender.send_if_modified(|progress| {
+            let offset = self.replay_offset.unwrap_or(progress.offset);
+            let latest = ReadProgress { offset, is_waiting, has_ended: self.has_exit_code };
+            latest.is_step_after(std::mem::replace(progress, latest).offset)
+        });
     }
 
     /// Returns the next message without its offset. The last one has no `event`.
     pub async fn read_message(&mut self) -> Result<Value, StreamCut> {
+        self.publish_progress(true);
+        let result = self.receive_message().await;
+        self.publish_progress(false);
+        let mut message = result?;
+        if message["event"]["start"].is_null()
+            && std::mem::take(&mut self.is_at_start)
+            && is_gap_event(&message)
+        {
+            if self.is_continued {
+                self.close_connection();
+                let text = "output was discarded while the command's stream was cut; the command may still run";
+                return Ok(json!({ "error": { "code": DATA_LOSS_CODE, "message": text } }));
+            }
+            self.has_initial_gap = true;
+        }
+        // The agent's warning covers only its own connection.
+        if self.has_initial_gap
+            && let Some(error @ Value::Null) = message.pointer_mut("/event/end/error")
+        {
+            *error = GAP_MESSAGE.into();
+        }
+        Ok(message)
+    }
+
+    async fn receive_message(&mut self) -> Result<Value, StreamCut> {
         loop {
             let mut message: Value = match self.messages.read_message().await {
                 Ok(Some(message)) => message,
@@ -57,17 +124,20 @@ impl CommandEvents {
 
     /// Returns the request for the messages that follow, unless no stream can supply exactly those.
     pub fn create_continuation_request(&self) -> Option<Request<Body>> {
-        let request = Request::post(CONNECT_PATH)
+        let mut request = Request::post(CONNECT_PATH)
             .header(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)
             .header(EVENT_OFFSETS_HEADER, 1)
             .header(REPLAY_OFFSET_HEADER, self.replay_offset?);
+        if let Some((reader_id, _)) = self.reader {
+            request = request.header(READER_ID_HEADER, reader_id);
+        }
         request.body(encode_message_frame(&json!({ "process": { "pid": self.pid? } })).into()).ok()
     }
 
     /// Closes the connection, after which [`Self::read_message`] reports a cut that cannot be continued.
     pub fn close_connection(&mut self) {
         self.messages = FrameReader::from_response(Body::empty());
-        self.replay_offset = None;
+        (self.replay_offset, self.reader) = (None, None);
     }
 
     /// Continues with the `response` to that request. Returns `false` if the agent has restarted.
@@ -76,6 +146,7 @@ impl CommandEvents {
             response.headers().get(EVENT_OFFSETS_HEADER) == self.agent_start_id.as_ref();
         if is_same_agent {
             self.messages = FrameReader::from_response(response.into_body());
+            (self.is_at_start, self.is_continued) = (true, true);
         }
         is_same_agent
     }

@@ -13,6 +13,7 @@
 )]
 
 mod account;
+mod acknowledgements;
 mod command_events;
 mod connect;
 mod connection;
@@ -47,7 +48,8 @@ use parking_lot::Mutex;
 use sandplane_guest_init::CommandStore;
 use serde::{Deserialize, Serialize};
 
-pub use crate::command_events::{CONNECT_PATH, CommandEvents, StreamCut};
+pub use crate::acknowledgements::Acknowledger;
+pub use crate::command_events::{CONNECT_PATH, CommandEvents, DATA_LOSS_CODE, StreamCut};
 pub use crate::connect::{
     FrameCounter, FrameReader, encode_input_keepalive, encode_message_frame, encode_response_frame,
     is_streaming_call, refuse_stream,
@@ -86,6 +88,12 @@ pub const REPLAY_OFFSET_HEADER: HeaderName = HeaderName::from_static("sandplane-
 /// Makes each event of a command's stream carry its offset. In the response it identifies the start of
 /// the agent, because a restart can lose output and a reboot reuses pids.
 pub const EVENT_OFFSETS_HEADER: HeaderName = HeaderName::from_static("sandplane-event-offsets");
+/// On a request for a command's stream: a random number that names a reader, which runs an
+/// [`Acknowledger`]. An agent that supports it and [`INPUT_OFFSET_HEADER`] repeats it in the response.
+pub const READER_ID_HEADER: HeaderName = HeaderName::from_static("sandplane-reader-id");
+/// On a `SendInput`: the number of bytes in the earlier requests with this header, not counting
+/// repeats. The agent writes each byte once, so the request can be repeated.
+pub const INPUT_OFFSET_HEADER: HeaderName = HeaderName::from_static("sandplane-input-offset");
 /// The [`REPLAY_OFFSET_HEADER`] with which a new stream continues after the event that has this field.
 const OFFSET_FIELD: &str = "replayOffset";
 /// Set on a download without `Content-Length`: the size of the file at its start, if that is known.

@@ -1,17 +1,21 @@
 //! `sandplane session exec` and `shell`.
 
 use std::io::{self, IsTerminal, Write};
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use http::Method;
+use futures::{Stream, StreamExt, stream};
 use rustix::termios::{OptionalActions, Termios, tcgetattr, tcgetwinsize, tcsetattr};
 use sandplane_client::Client;
-use sandplane_guest_agent::{CommandEvents, EVENT_OFFSETS_HEADER, encode_message_frame};
+use sandplane_guest_agent::{
+    CommandEvents, DATA_LOSS_CODE, INPUT_OFFSET_HEADER, encode_message_frame,
+};
 use sandplane_lifecycle::SessionId;
-use sandplane_runtime::Runtime;
+use sandplane_runtime::{Request, Runtime};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::signal::unix::{SignalKind, signal};
@@ -115,7 +119,7 @@ async fn run_bash(
     bash_arguments: Vec<String>,
     input: Input,
 ) -> anyhow::Result<()> {
-    let agent = GuestAgent::connect(client, runtime, &id, user.user).await?;
+    let agent = Arc::new(GuestAgent::connect(client, runtime, &id, user.user).await?);
     let variables = std::collections::BTreeMap::from_iter(variables);
     let request = json!({
         "process": { "cmd": "/bin/bash", "args": bash_arguments, "envs": variables, "cwd": workdir },
@@ -123,18 +127,31 @@ async fn run_bash(
         "pty": (input == Input::Terminal).then(describe_terminal),
     });
     let body = encode_message_frame(&request).into();
-    let request = http::Request::post("/process.Process/Start").header(EVENT_OFFSETS_HEADER, 1);
-    let (mut head, body) = agent.exchange(request.body(body)?).await?.into_parts();
-    let mut events = CommandEvents::new(body, head.headers.remove(EVENT_OFFSETS_HEADER));
-    let process =
-        Process { pid: read_event(&agent, &mut events).await?["start"]["pid"].take(), agent };
+    let mut request = http::Request::post("/process.Process/Start").body(body)?;
+    CommandEvents::add_request_headers(request.headers_mut(), agent.runtime.random_u64());
+    let (mut head, body) = agent.exchange(request).await?.into_parts();
+    let (mut events, acknowledger) = CommandEvents::new(&mut head.headers, body);
+    let has_input_offsets = acknowledger.is_some();
+    let _acknowledgement_task = acknowledger.map(|acknowledger| {
+        let task_agent = agent.clone();
+        agent.runtime.spawn(acknowledger.send_acknowledgements(move |request| {
+            let agent = task_agent.clone();
+            async move { agent.exchange_idempotent(request).await.is_ok() }
+        }))
+    });
+    let pid = read_event(&agent, &mut events).await?["start"]["pid"].take();
+    let process = Process { agent, pid, has_input_offsets };
     let _raw_mode = (input == Input::Terminal && io::stdin().is_terminal())
         .then(RawMode::enable)
         .transpose()?;
     let forward_input = async {
-        // A command may exit without reading its input. Its end event then decides the result.
-        process.forward_input(input).await.ok();
-        std::future::pending().await
+        match process.forward_input(input).await {
+            Err(error) if error.is::<OutcomeUnknown>() => {
+                Err(error.context("lost the input of the command, which may still run"))
+            }
+            // A command may exit without reading its input. Its end event then decides the result.
+            _ => std::future::pending().await,
+        }
     };
     let result = tokio::select! {
         result = process.print_output(&mut events) => result,
@@ -143,11 +160,27 @@ async fn run_bash(
     };
     if result.as_ref().is_err_and(anyhow::Error::is::<crate::output::StdoutClosed>) {
         process.call_method("SendSignal", json!({ "signal": "SIGNAL_SIGKILL" })).await.ok();
+        return Err(CommandFailed(u8::MAX).into());
     }
     result
 }
 
-/// Reads the next message, on a new connection if a migration has cut the stream.
+/// Yields nothing if this process has inherited the signal as ignored, as under `nohup`.
+fn receive_signals(kind: SignalKind) -> io::Result<impl Stream<Item = ()>> {
+    // SAFETY: zeros are a valid `sigaction`, and a call without a new action only writes the old one.
+    let is_ignored = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(kind.as_raw_value(), std::ptr::null(), &raw mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    };
+    let mut signals = (!is_ignored).then(|| signal(kind)).transpose()?;
+    Ok(stream::poll_fn(move |context| {
+        signals.as_mut().map_or(Poll::Pending, |it| it.poll_recv(context))
+    }))
+}
+
+/// Reads the next message, on a new connection if a migration or a restart of the host agent has cut
+/// the stream.
 async fn read_message(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow::Result<Value> {
     loop {
         let cut = match events.read_message().await {
@@ -155,7 +188,7 @@ async fn read_message(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow:
             Err(cut) => cut,
         };
         let Some(request) = events.create_continuation_request() else { bail!(cut) };
-        if !agent.exchange(request).await.is_ok_and(|response| events.continue_with(response)) {
+        if !agent.exchange_idempotent(request).await.is_ok_and(|it| events.continue_with(it)) {
             bail!(cut);
         }
     }
@@ -169,7 +202,9 @@ async fn read_event(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow::R
     let mut message =
         read.await.context("lost the command, which may still run").context(OutcomeUnknown)?;
     if let Some(error) = message["error"]["message"].as_str() {
-        bail!("{error}");
+        let error = anyhow!("{error}");
+        let is_data_loss = message["error"]["code"] == DATA_LOSS_CODE;
+        return Err(if is_data_loss { error.context(OutcomeUnknown) } else { error });
     }
     message
         .get_mut("event")
@@ -179,23 +214,41 @@ async fn read_event(agent: &GuestAgent, events: &mut CommandEvents) -> anyhow::R
 }
 
 struct Process {
-    agent: GuestAgent,
+    agent: Arc<GuestAgent>,
     pid: Value,
+    /// The agent of an earlier template would write repeated input twice.
+    has_input_offsets: bool,
 }
 
 impl Process {
-    async fn call_method(&self, name: &str, mut request: Value) -> anyhow::Result<()> {
-        request["process"] = json!({ "pid": self.pid });
-        let (path, body) = (format!("/process.Process/{name}"), request.to_string().into());
-        self.agent.send_request(Method::POST, &path, body).await.map(drop)
+    fn create_request(&self, name: &str, mut message: Value) -> anyhow::Result<Request> {
+        message["process"] = json!({ "pid": self.pid });
+        Ok(http::Request::post(format!("/process.Process/{name}"))
+            .body(message.to_string().into())?)
+    }
+
+    async fn call_method(&self, name: &str, message: Value) -> anyhow::Result<()> {
+        self.agent.exchange(self.create_request(name, message)?).await.map(drop)
+    }
+
+    /// Writes `data`, which follows `offset` bytes of input.
+    async fn send_input(&self, offset: usize, data: &[u8]) -> anyhow::Result<()> {
+        let message = json!({ "input": { "stdin": BASE64_STANDARD.encode(data) } });
+        let mut request = self.create_request("SendInput", message)?;
+        if !self.has_input_offsets {
+            return self.agent.exchange(request).await.map(drop);
+        }
+        request.headers_mut().insert(INPUT_OFFSET_HEADER, offset.into());
+        self.agent.exchange_idempotent(request).await.map(drop)
     }
 
     async fn print_output(&self, events: &mut CommandEvents) -> anyhow::Result<()> {
         loop {
             let event = read_event(&self.agent, events).await?;
             let decode = |name| BASE64_STANDARD.decode(event["data"][name].as_str().unwrap_or(""));
-            write_stdout(&[decode("stdout")?, decode("pty")?].concat())?;
-            io::stderr().write_all(&decode("stderr")?).ok();
+            write_stdout(&[decode("stdout")?, decode("pty")?].concat()).context(OutcomeUnknown)?;
+            let result = io::stderr().write_all(&decode("stderr")?);
+            result.context("cannot write to standard error").context(OutcomeUnknown)?;
             match event["end"]["exitCode"].as_i64().map(u8::try_from) {
                 None => {}
                 Some(Ok(0)) => return Ok(()),
@@ -213,26 +266,34 @@ impl Process {
         if input == Input::Closed {
             return Ok(());
         }
-        let send_input = |data: &[u8]| {
-            let request = json!({ "input": { "stdin": BASE64_STANDARD.encode(data) } });
-            self.call_method("SendInput", request)
-        };
-        let (mut stdin, mut chunk) = (tokio::io::stdin(), vec![0; INPUT_CHUNK_BYTES]);
+        let (mut stdin, mut chunk, mut offset) =
+            (tokio::io::stdin(), vec![0; INPUT_CHUNK_BYTES], 0);
         loop {
-            match stdin.read(&mut chunk).await? {
-                0 if input == Input::Terminal => return send_input(&[CONTROL_D]).await,
-                0 => return self.call_method("CloseStdin", json!({})).await,
-                length => send_input(&chunk[..length]).await?,
+            let length = match stdin.read(&mut chunk).await.context("cannot read standard input") {
+                // A terminal fails when it hangs up, and the signal then ends the shell.
+                Err(error) if input == Input::Pipe => return Err(error.context(OutcomeUnknown)),
+                result => result?,
+            };
+            match length {
+                0 if input == Input::Terminal => {
+                    return self.send_input(offset, &[CONTROL_D]).await;
+                }
+                0 => {
+                    let request = self.create_request("CloseStdin", json!({}))?;
+                    return self.agent.exchange_idempotent(request).await.map(drop);
+                }
+                _ => self.send_input(offset, &chunk[..length]).await?,
             }
+            offset += length;
         }
     }
 
     /// The first signal that ends this program terminates the command, and the second kills it.
     async fn forward_signals(&self, input: Input) -> anyhow::Result<()> {
         let mut resizes = signal(SignalKind::window_change())?;
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let (mut terminations, mut hangups) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+        let streams = kinds.into_iter().map(receive_signals).collect::<io::Result<Vec<_>>>()?;
+        let mut terminations = stream::select_all(streams);
         // An interactive shell ignores SIGTERM.
         let mut is_killing = input == Input::Terminal;
         loop {
@@ -241,9 +302,7 @@ impl Process {
                     self.call_method("Update", json!({ "pty": describe_terminal() })).await.ok();
                     continue;
                 }
-                _ = interrupts.recv() => {}
-                _ = terminations.recv() => {}
-                _ = hangups.recv() => {}
+                _ = terminations.next() => {}
             }
             let name = if is_killing { "SIGNAL_SIGKILL" } else { "SIGNAL_SIGTERM" };
             let call = self.call_method("SendSignal", json!({ "signal": name }));

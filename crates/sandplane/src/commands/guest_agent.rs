@@ -23,6 +23,8 @@ const MAX_REPEATED_BYTES: u64 = 128 << 10;
 const MAX_ATTEMPT_COUNT: usize = 12;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Covers the longest freeze of a migration, and a restart of the host agent.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 pub(super) struct UserArgument {
@@ -104,6 +106,31 @@ impl GuestAgent {
             backoff.wait(&self.runtime).await;
         }
         send(data.into()).await
+    }
+
+    /// Like [`Self::exchange`] for a short request that may be applied twice. Repeats it after an
+    /// unknown outcome, while its guest keeps running.
+    pub(super) async fn exchange_idempotent(&self, request: Request) -> anyhow::Result<Response> {
+        let (head, body) = request.into_parts();
+        let data = read_body(body, usize::MAX).await?;
+        let (mut backoff, mut deadline) =
+            (Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY), None);
+        loop {
+            let start_time = self.runtime.now();
+            let result =
+                self.exchange(Request::from_parts(head.clone(), data.clone().into())).await;
+            if !result.as_ref().is_err_and(anyhow::Error::is::<OutcomeUnknown>) {
+                return result;
+            }
+            // A request that waits for its command can be cut by any number of migrations.
+            let now = self.runtime.now();
+            deadline.take_if(|_| now - start_time > MAX_RETRY_DELAY);
+            if now >= *deadline.get_or_insert(now + REPEAT_TIMEOUT) || !self.refresh_binding().await
+            {
+                return result;
+            }
+            backoff.wait(&self.runtime).await;
+        }
     }
 
     /// Returns a successful response to `request`, whose URI is a path.

@@ -93,6 +93,30 @@ pub(crate) fn parse_frame(bytes: &[u8]) -> Option<GuestFrame<'_>> {
     }
 }
 
+/// Splits a valid TCP `packet` that has both data and a FIN into one packet for each. The stack trims
+/// data that exceeds its window, and would still accept the FIN of that segment.
+pub(crate) fn split_final_segment(packet: &[u8]) -> Option<[Vec<u8>; 2]> {
+    let header = Ipv4Packet::new_checked(packet).ok()?;
+    let segment = TcpPacket::new_checked(header.payload()).ok()?;
+    let (source, destination) = (header.src_addr().into(), header.dst_addr().into());
+    let data_bytes = segment.payload().len();
+    if !segment.fin() || data_bytes == 0 || !segment.verify_checksum(&source, &destination) {
+        return None;
+    }
+    Some([false, true].map(|is_fin| {
+        let skipped_bytes = if is_fin { data_bytes } else { 0 };
+        let length = usize::from(header.total_len()) - skipped_bytes;
+        let mut part = Ipv4Packet::new_unchecked(packet[..length].to_vec());
+        part.set_total_len(length as u16);
+        part.fill_checksum();
+        let mut part_segment = TcpPacket::new_unchecked(part.payload_mut());
+        part_segment.set_fin(is_fin);
+        part_segment.set_seq_number(segment.seq_number() + skipped_bytes);
+        part_segment.fill_checksum(&source, &destination);
+        part.into_inner()
+    }))
+}
+
 /// Returns a frame for the guest with a payload of zeros.
 fn create_frame(ethertype: EthernetProtocol, payload_bytes: usize) -> EthernetFrame<Vec<u8>> {
     let mut frame = EthernetFrame::new_unchecked(vec![0; ETHERNET_HEADER_LEN + payload_bytes]);

@@ -15,13 +15,13 @@ use crate::dns::{Lookup, RESOLVER_ADDRESS, parse_addresses};
 use crate::egress::Egress;
 use crate::filter::{ServerName, Verdict, allows_query, check_connection};
 use crate::host::ignore_would_block;
-use crate::link::Link;
+use crate::link::{Link, split_final_segment};
 use crate::server_name::{MAX_PREFIX_BYTES, parse_server_name};
 use crate::{HostNetwork, HostSocket, Transport};
 
 /// The size of each direction's buffer.
 const BUFFER_BYTES: usize = 128 << 10;
-/// Limit on the time until a connection is open, and on the delivery of its last bytes.
+/// Limit on the time until a connection is open, and until a failed one is reset.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 /// No event reports that a peer has acknowledged the last bytes.
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,7 +47,8 @@ enum HostEnd<S> {
     /// The guest's connection has ended, and these are its last bytes. The stack would discard them
     /// at the end of TIME-WAIT.
     Draining(S, Vec<u8>),
-    /// Both streams have ended.
+    /// Both streams have ended. The guest has seen its upload succeed, so only the server's
+    /// acknowledgement, a failure of the socket or the end of the lease ends this.
     Flushing(S),
     /// The connection has failed. The guest gets the bytes that arrived earlier, and then a reset.
     Failed,
@@ -78,7 +79,10 @@ impl<H: HostNetwork> TcpFlow<H> {
     /// Ignores the repetitions of an unanswered SYN.
     pub(crate) fn receive_packet(&self, link: &mut Link, now: Instant, packet: &[u8]) {
         let GuestEnd::Accepted(handle) = self.guest else { return };
-        link.receive_packet(now, packet);
+        match split_final_segment(packet) {
+            Some(parts) => parts.iter().for_each(|part| link.receive_packet(now, part)),
+            None => link.receive_packet(now, packet),
+        }
         // After an invalid SYN or an early reset, the socket would accept another flow's SYN.
         let socket = link.sockets.get_mut::<Socket>(handle);
         if socket.is_listening() {
@@ -141,7 +145,8 @@ impl<H: HostNetwork> TcpFlow<H> {
         loop {
             let state = std::mem::replace(&mut self.host, HostEnd::Closed);
             let previous_kind = std::mem::discriminant(&state);
-            if matches!(state, HostEnd::Open { .. } | HostEnd::Draining(..)) {
+            if matches!(state, HostEnd::Open { .. } | HostEnd::Draining(..) | HostEnd::Flushing(_))
+            {
                 self.deadline = egress.now() + TRANSITION_TIMEOUT;
             } else if egress.poll_deadline(self.deadline) {
                 return self.abort(link, egress.now());

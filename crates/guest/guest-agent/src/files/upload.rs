@@ -36,7 +36,7 @@ const DECODED_CHUNK_BYTES: usize = 64 << 10;
 const FILE_NAME_ADVICE: &str = "write this file in a call of its own, or pass `use_octet_stream` \
                                 (`useOctetStream` in JavaScript)";
 
-/// Writes the body to `path`, or each part of a multipart body to `path` or else its file name.
+/// Writes the body to `path`, or each file of a multipart body to `path` or else its file name.
 pub(super) async fn write_files(
     State(agent): State<Arc<Agent>>,
     uri: Uri,
@@ -67,31 +67,49 @@ async fn write_body(
     let chunks = decode_content(headers, chunks)?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let Some(content_type) = content_type.filter(|it| it.starts_with("multipart/")) else {
-        return Ok(vec![
-            write_file(agent, &account, query.require_path()?, &metadata, chunks, directories)
-                .await?,
-        ]);
+        let upload =
+            stage_upload(agent, &account, query.require_path()?, &metadata, chunks).await?;
+        return Ok(vec![upload.commit_file(directories).await?]);
     };
     let boundary = multer::parse_boundary(content_type).map_err(reject_argument)?;
     let demand = ParserDemand::default();
     let mut parts = multer::Multipart::new(demand.limit_chunks(chunks), boundary);
-    let mut entries = Vec::new();
+    let (mut entries, mut only_upload, mut has_form_field) = (Vec::new(), None, false);
     while let Some(mut part) =
         poll_fn(|context| demand.poll_parser(|| parts.poll_next_field(context)))
             .await
             .map_err(reject_part)?
     {
+        let is_form_field =
+            part.file_name().is_none() && part.name().is_some_and(|it| it != "file");
         let path = match &query.path {
-            Some(path) if entries.is_empty() => path.clone(),
+            _ if is_form_field => None,
+            Some(path) if only_upload.is_none() => Some(path.clone()),
             Some(path) => {
                 return Err(reject_argument(format_args!(
                     "the query parameter `path` is {path:?}, but the body has several files"
                 )));
             }
-            None => parse_file_name(&part)?,
+            None => Some(parse_file_name(&part)?),
         };
         let data = stream::poll_fn(|context| demand.poll_parser(|| part.poll_next_unpin(context)));
-        entries.push(write_file(agent, &account, &path, &metadata, data, directories).await?);
+        let Some(path) = path else {
+            has_form_field = true;
+            data.try_for_each(|_| std::future::ready(Ok(()))).await.map_err(reject_part)?;
+            continue;
+        };
+        let upload = stage_upload(agent, &account, &path, &metadata, data).await?;
+        match query.path {
+            // A later part can still make the request invalid.
+            Some(_) => only_upload = Some(upload),
+            None => entries.push(upload.commit_file(directories).await?),
+        }
+    }
+    if let Some(upload) = only_upload {
+        entries.push(upload.commit_file(directories).await?);
+    }
+    if entries.is_empty() && has_form_field {
+        return Err(reject_argument("no part of the form has a file name or the name `file`"));
     }
     Ok(entries)
 }
@@ -149,16 +167,31 @@ fn is_ambiguous(name: &str) -> bool {
     name.contains(r"\\") || name.as_bytes().windows(3).any(is_escape)
 }
 
-/// Changes the file at `path` only once all `chunks` have arrived, and adds its directory to the
-/// `directories` that need a sync.
-async fn write_file(
+/// The complete contents of a file, which have not replaced it yet.
+struct StagedUpload {
+    staged: StagedFile,
+    path: PathBuf,
+    entry: Value,
+}
+
+impl StagedUpload {
+    /// Adds the file's directory to the `directories` that need a sync, and returns its entry.
+    async fn commit_file(self, directories: &mut BTreeSet<PathBuf>) -> Result<Value, AgentError> {
+        let Self { staged, path, entry } = self;
+        directories.insert(staged.get_directory().to_owned());
+        run_blocking(move || staged.commit_contents().with_path("write", &path).map(|()| entry))
+            .await
+    }
+}
+
+/// Stores all `chunks`, without changing the file at `path`.
+async fn stage_upload(
     agent: &Agent,
     account: &Account,
     path: &str,
     metadata: &FileMetadata,
     chunks: impl Stream<Item = Result<Bytes, impl Display>>,
-    directories: &mut BTreeSet<PathBuf>,
-) -> Result<Value, AgentError> {
+) -> Result<StagedUpload, AgentError> {
     if has_directory_suffix(path) {
         return Err(reject_argument(format_args!("cannot write {path}: it names a directory")));
     }
@@ -178,11 +211,10 @@ async fn write_file(
     // The commit cannot be cancelled, so its long step comes first. A request that a freeze cuts
     // during that step then cannot replace a later upload.
     writer.sync_file().await.with_path("write", &path)?;
-    directories.insert(staged.get_directory().to_owned());
     let mut entry =
         json!({ "name": get_file_name(&path), "type": "file", "path": path.to_string_lossy() });
     if !metadata.is_empty() {
         entry["metadata"] = json!(metadata);
     }
-    run_blocking(move || staged.commit_contents().with_path("write", &path).map(|()| entry)).await
+    Ok(StagedUpload { staged, path, entry })
 }

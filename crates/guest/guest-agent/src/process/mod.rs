@@ -2,6 +2,7 @@
 
 mod backlog;
 mod descriptors;
+mod holds;
 mod log_file;
 mod messages;
 mod output;
@@ -29,13 +30,17 @@ use self::descriptors::Record;
 use self::messages::{
     InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
 };
-use self::output::OutputStream;
+pub(crate) use self::output::{GAP_MESSAGE, is_gap_event};
+use self::output::{OutputStream, StreamOptions};
 pub(crate) use self::table::ProcessTable;
 use crate::account::Account;
 use crate::connect::{FrameReader, Message, encode_stream};
 use crate::error::{AgentError, Code, reject_argument};
 use crate::request_body::discard_body;
-use crate::{Agent, CONFIRMATION_HEADER, EVENT_OFFSETS_HEADER, OFFSET_FIELD, REPLAY_OFFSET_HEADER};
+use crate::{
+    Agent, CONFIRMATION_HEADER, EVENT_OFFSETS_HEADER, INPUT_OFFSET_HEADER, OFFSET_FIELD,
+    READER_ID_HEADER, REPLAY_OFFSET_HEADER,
+};
 
 static AGENT_START_ID: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
 
@@ -50,6 +55,7 @@ pub(crate) fn create_router() -> Router<Arc<Agent>> {
         .route("/process.Process/SendSignal", post(send_signal))
         .route("/process.Process/Update", post(resize_terminal))
         .route("/streams/{id}/confirm", post(confirm_stream))
+        .route("/readers/{id}/acknowledge", post(acknowledge_output))
 }
 
 async fn start_process(
@@ -61,7 +67,13 @@ async fn start_process(
     let start = async {
         let request = FrameReader::new(body).require_message().await?;
         let record = Record::new(request, parse_timeout(&headers)?);
-        agent.processes.start_process(record, account?, &agent.environment.read_all_variables()?)
+        let reader_id = parse_number(&headers, READER_ID_HEADER.as_str())?;
+        agent.processes.start_process(
+            record,
+            account?,
+            &agent.environment.read_all_variables()?,
+            reader_id,
+        )
     };
     encode_output(start.await, &headers)
 }
@@ -77,7 +89,9 @@ fn encode_output(stream: Result<OutputStream, AgentError>, headers: &HeaderMap) 
     };
     let response = encode_stream(stream.map(|it| it.events.map_ok(select_fields)));
     let start_id = has_offsets.then(|| [(EVENT_OFFSETS_HEADER, *AGENT_START_ID)]);
-    (path.map(|path| [(CONFIRMATION_HEADER, path)]), offset, start_id, response).into_response()
+    let reader_id = headers.get(READER_ID_HEADER).map(|id| [(READER_ID_HEADER, id.clone())]);
+    (path.map(|path| [(CONFIRMATION_HEADER, path)]), offset, start_id, reader_id, response)
+        .into_response()
 }
 
 #[derive(Deserialize)]
@@ -95,6 +109,20 @@ async fn confirm_stream(
         .confirm_stream(id, query.event_count)
         .map_err(|error| Code::Internal.with_message(error))?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
+struct AcknowledgementQuery {
+    offset: Option<u64>,
+}
+
+async fn acknowledge_output(
+    State(agent): State<Arc<Agent>>,
+    Path(reader_id): Path<u64>,
+    Query(query): Query<AcknowledgementQuery>,
+) -> StatusCode {
+    agent.processes.acknowledge_output(reader_id, query.offset);
+    StatusCode::NO_CONTENT
 }
 
 fn parse_number(headers: &HeaderMap, name: &str) -> Result<Option<u64>, AgentError> {
@@ -118,7 +146,10 @@ async fn connect_process(
     let connect = async {
         let request = FrameReader::new(body).require_message::<ProcessRequest>().await?;
         let replay_offset = parse_number(&headers, REPLAY_OFFSET_HEADER.as_str())?;
-        agent.processes.connect_process(&request.process, replay_offset)
+        let reader_id = parse_number(&headers, READER_ID_HEADER.as_str())?;
+        agent
+            .processes
+            .connect_process(&request.process, StreamOptions { replay_offset, reader_id })
     };
     encode_output(connect.await, &headers)
 }
@@ -129,9 +160,11 @@ async fn list_processes(State(agent): State<Arc<Agent>>, _: Message<Value>) -> J
 
 async fn send_input(
     State(agent): State<Arc<Agent>>,
+    headers: HeaderMap,
     Message(request): Message<InputRequest>,
 ) -> Result<Json<Value>, AgentError> {
-    agent.processes.find_process(&request.process)?.write_input(&request.input).await?;
+    let offset = parse_number(&headers, INPUT_OFFSET_HEADER.as_str())?;
+    agent.processes.find_process(&request.process)?.write_input(&request.input, offset).await?;
     Ok(Json(json!({})))
 }
 
@@ -144,7 +177,7 @@ async fn stream_input(State(agent): State<Arc<Agent>>, body: Body) -> Response {
                 InputEvent::Start { process } => {
                     selected = Ok(agent.processes.find_process(&process)?)
                 }
-                InputEvent::Data { input } => selected.clone()?.write_input(&input).await?,
+                InputEvent::Data { input } => selected.clone()?.write_input(&input, None).await?,
                 InputEvent::Keepalive {} => {}
             }
         }

@@ -7,11 +7,14 @@
 //!
 //! A close by a proxy looks like a disconnect too. Only a command with input is confirmed, whose
 //! client would take repeated output for the answer to its next input.
+//!
+//! The adapter and `session exec` are readers: they name themselves, acknowledge output, and continue
+//! a cut stream at an offset. Their [`Holds`] keep the output for that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::os::fd::AsFd;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -20,13 +23,14 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::backlog::BacklogBudget;
+use super::holds::Holds;
 use super::log_file::{HEADER_BYTES, Header, LogFile, Source};
 use super::messages::{self, Outcome, StartRequest};
 use crate::error::{AgentError, Code};
 
 /// A command keeps at least this much of its latest output, counting 5 bytes for each read.
 const RETAINED_BYTES: u64 = 1 << 20;
-/// How often a delayed command checks whether other commands have released backlog memory.
+/// How often a delayed command checks for released backlog memory and for expired holds.
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a stream's latest events a confirmation can refer to.
 const MAX_EVENT_OFFSET_COUNT: usize = 1 << 16;
@@ -35,7 +39,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a new stream waits for the confirmation of an earlier one, which can come through another
 /// adapter. After that it repeats the earlier stream's output.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
-const GAP_MESSAGE: &str = "sandplane: output was discarded, because no client read it in time";
+pub(crate) const GAP_MESSAGE: &str =
+    "sandplane: output was discarded, because no client read it in time";
 
 type Event = Result<Value, AgentError>;
 
@@ -44,7 +49,17 @@ fn add_offset(mut event: Value, file_offset: u64) -> Value {
     event
 }
 
+fn create_gap_event(source: Source) -> Value {
+    messages::create_data_event(source, format!("\r\n[{GAP_MESSAGE}]\r\n").as_bytes())
+}
+
+/// Returns whether `message`, without its offset, is the notice of discarded output.
+pub(crate) fn is_gap_event(message: &Value) -> bool {
+    [Source::Stderr, Source::Terminal].into_iter().any(|it| *message == create_gap_event(it))
+}
+
 struct Cursor {
+    reader_id: Option<u64>,
     offset: u64,
     has_gap: bool,
     /// The number of events sent, including the start event.
@@ -72,6 +87,7 @@ struct State {
     file: LogFile,
     /// Indexed by the stream's id.
     cursors: BTreeMap<u64, Cursor>,
+    holds: Holds,
     outcome: Option<Outcome>,
     is_outcome_sent: bool,
     has_input: bool,
@@ -85,18 +101,31 @@ impl State {
         self.file.header.end_offset.saturating_sub(RETAINED_BYTES)
     }
 
+    /// Returns the offset from which each hold, and each stream without one, needs the output.
+    fn iter_needed_offsets(&self) -> impl Iterator<Item = u64> {
+        let has_hold = |it: &Cursor| it.reader_id.is_some_and(|id| self.holds.contains_reader(id));
+        let cursors = self.cursors.values().filter(move |it| !has_hold(it));
+        cursors.map(|it| it.offset).chain(self.holds.iter_offsets())
+    }
+
+    fn expire_holds(&mut self) {
+        let (retention_offset, cursors) = (self.get_retention_offset(), &self.cursors);
+        let has_stream = |id| cursors.values().any(|it| it.reader_id == Some(id));
+        self.holds.expire_holds(Instant::now(), retention_offset, has_stream);
+    }
+
     /// Returns whether the command may continue: no stream is behind, or another stream waits for
     /// output and the budget allows a backlog.
     fn has_capacity(&self) -> bool {
-        let is_behind = |cursor: &Cursor| cursor.offset < self.get_retention_offset();
-        !self.cursors.values().any(is_behind)
-            || (!self.cursors.values().all(is_behind) && self.budget.has_capacity())
+        let is_behind = |offset| offset < self.get_retention_offset();
+        !self.iter_needed_offsets().any(is_behind)
+            || (!self.iter_needed_offsets().all(is_behind) && self.budget.has_capacity())
     }
 
     /// Discards the output beyond [`RETAINED_BYTES`] that no stream has yet to read.
     fn trim_log(&mut self) -> io::Result<()> {
         let retention_offset = self.get_retention_offset();
-        let offset = self.cursors.values().map(|it| it.offset).fold(retention_offset, u64::min);
+        let offset = self.iter_needed_offsets().fold(retention_offset, u64::min);
         let offset = offset.max(self.file.header.start_offset);
         let backlog_bytes = retention_offset.saturating_sub(offset);
         self.budget.update_usage(self.backlog_bytes, backlog_bytes);
@@ -128,8 +157,7 @@ impl State {
         let cursor = self.cursors.get_mut(&id)?;
         if cursor.offset < self.file.header.start_offset {
             (cursor.offset, cursor.has_gap) = (self.file.header.start_offset, true);
-            let text = format!("\r\n[{GAP_MESSAGE}]\r\n");
-            return Some(Ok(messages::create_data_event(gap_source, text.as_bytes())));
+            return Some(Ok(create_gap_event(gap_source)));
         }
         if cursor.offset < self.file.header.end_offset {
             let event = self.file.read_entries(cursor.offset).map(|entry| {
@@ -149,6 +177,22 @@ impl State {
     }
 }
 
+impl Drop for State {
+    /// A hold can outlive the last stream.
+    fn drop(&mut self) {
+        self.budget.update_usage(self.backlog_bytes, 0);
+    }
+}
+
+/// What a request for a stream selects.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StreamOptions {
+    /// By default the stream starts at the output that is not confirmed.
+    pub(super) replay_offset: Option<u64>,
+    /// The stream replaces any earlier one of this reader.
+    pub(super) reader_id: Option<u64>,
+}
+
 #[derive(Clone)]
 pub(super) struct Output {
     state: watch::Sender<State>,
@@ -161,6 +205,7 @@ impl Output {
         let mut state = State {
             file,
             cursors: BTreeMap::new(),
+            holds: Holds::default(),
             outcome: None,
             is_outcome_sent: false,
             has_input: request.has_input(),
@@ -179,6 +224,7 @@ impl Output {
         let mut result = None;
         self.state.send_modify(|state| {
             result = Some(operation(state));
+            state.expire_holds();
             if state.backlog_bytes > 0 {
                 state.release_backlog();
             }
@@ -190,7 +236,9 @@ impl Output {
     pub(super) async fn wait_for_capacity(&self) {
         let mut changes = self.state.subscribe();
         while !changes.borrow_and_update().has_capacity() {
-            timeout(BUDGET_CHECK_INTERVAL, changes.changed()).await.ok();
+            if timeout(BUDGET_CHECK_INTERVAL, changes.changed()).await.is_err() {
+                self.update_state(|_| ());
+            }
         }
     }
 
@@ -232,21 +280,38 @@ impl Output {
         })
     }
 
-    /// Opens a stream of the start event, the output from `replay_offset` or else that which is not
-    /// confirmed, and the last event.
-    pub(super) fn open_stream(
-        &self,
-        id: u64,
-        pid: u32,
-        replay_offset: Option<u64>,
-    ) -> OutputStream {
+    /// Records that a reader of this command, if it is one, has the output before `replay_offset`.
+    /// Without an offset it needs no more.
+    pub(super) fn acknowledge_output(&self, reader_id: u64, replay_offset: Option<u64>) {
+        let is_reader = |state: &State| {
+            state.holds.contains_reader(reader_id)
+                || state.cursors.values().any(|it| it.reader_id == Some(reader_id))
+        };
+        if !is_reader(&self.state.borrow()) {
+            return;
+        }
+        self.update_state(|state| match replay_offset {
+            Some(offset) => state.holds.renew_hold(reader_id, offset.saturating_add(HEADER_BYTES)),
+            None => state.holds.release_hold(reader_id),
+        });
+    }
+
+    /// Opens a stream of the start event, the output, and the last event.
+    pub(super) fn open_stream(&self, id: u64, pid: u32, options: StreamOptions) -> OutputStream {
+        let StreamOptions { replay_offset, reader_id } = options;
         let (has_input, offset, confirmable_offset) = self.update_state(|state| {
             let (offset, confirmable_offset) = match replay_offset {
                 Some(offset) => (state.find_replay_start(offset), None),
                 None => (state.file.header.confirmed_offset, state.find_confirmable_offset(id)),
             };
+            if let Some(reader_id) = reader_id {
+                state.cursors.retain(|_, it| it.reader_id != Some(reader_id));
+                state.holds.release_hold(reader_id);
+                state.holds.renew_hold(reader_id, offset);
+            }
+            let event_offsets = [offset].into();
             let cursor =
-                Cursor { offset, has_gap: false, event_count: 1, event_offsets: [offset].into() };
+                Cursor { reader_id, offset, has_gap: false, event_count: 1, event_offsets };
             state.cursors.insert(id, cursor);
             (state.has_input, offset, confirmable_offset)
         });
@@ -334,8 +399,9 @@ mod tests {
         let file = LogFile::from_descriptor(LogFile::create_descriptor().unwrap()).unwrap();
         let request = serde_json::from_str(r#"{ "process": {} }"#).unwrap();
         let output = Output::new(file, &request, budget.clone());
-        let unread_events = output.open_stream(1, 1, None);
-        let mut events = std::pin::pin!(output.open_stream(2, 1, None).events.skip(1));
+        let unread_events = output.open_stream(1, 1, StreamOptions::default());
+        let mut events =
+            std::pin::pin!(output.open_stream(2, 1, StreamOptions::default()).events.skip(1));
         let mut chunk_count = 0;
         while chunk_count < 200 && output.wait_for_capacity().now_or_never().is_some() {
             writer.write_all(&chunk).unwrap();

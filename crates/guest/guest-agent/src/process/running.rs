@@ -82,6 +82,30 @@ async fn peek_wait_status(child: &Child) -> io::Result<i32> {
         | status.terminating_signal().unwrap_or(0))
 }
 
+struct InputPipe {
+    /// `None` once it is closed.
+    sender: Option<pipe::Sender>,
+    /// The number of bytes that requests with an offset have written.
+    next_offset: u64,
+}
+
+impl InputPipe {
+    /// Skips the part of `data`, which starts at `offset`, that a cancelled call has written.
+    async fn write_data(&mut self, mut data: &[u8], offset: Option<u64>) -> io::Result<()> {
+        let closed = || io::Error::other("its stdin is closed or was not requested");
+        let sender = self.sender.as_mut().ok_or_else(closed)?;
+        let Some(offset) = offset else { return sender.write_all(data).await };
+        let written_bytes = self.next_offset.checked_sub(offset).ok_or_else(|| {
+            io::Error::other(format!("input offset {offset} is after {}", self.next_offset))
+        })?;
+        data = data.get(written_bytes as usize..).unwrap_or_default();
+        while !data.is_empty() {
+            self.next_offset += sender.write_buf(&mut data).await? as u64;
+        }
+        Ok(())
+    }
+}
+
 pub(super) struct Process {
     pub(super) key: u64,
     pub(super) pid: u32,
@@ -93,7 +117,7 @@ pub(super) struct Process {
     kill_token: CancellationToken,
     /// Cancelled when the command ends.
     end_token: CancellationToken,
-    input: tokio::sync::Mutex<Option<pipe::Sender>>,
+    input: tokio::sync::Mutex<InputPipe>,
     terminal: Option<OwnedFd>,
 }
 
@@ -114,7 +138,7 @@ impl Process {
             is_reaped: AtomicBool::new(false),
             kill_token: CancellationToken::new(),
             end_token: CancellationToken::new(),
-            input: tokio::sync::Mutex::new(input),
+            input: tokio::sync::Mutex::new(InputPipe { sender: input, next_offset: 0 }),
             terminal,
         }
     }
@@ -218,14 +242,13 @@ impl Process {
         Ok(())
     }
 
-    pub(super) async fn write_input(&self, input: &Input) -> Result<(), AgentError> {
+    pub(super) async fn write_input(
+        &self,
+        input: &Input,
+        offset: Option<u64>,
+    ) -> Result<(), AgentError> {
         let data = BASE64_STANDARD.decode(&input.data).map_err(reject_argument)?;
-        let write = async {
-            match self.input.lock().await.as_mut() {
-                Some(pipe) => pipe.write_all(&data).await,
-                None => Err(io::Error::other("its stdin is closed or was not requested")),
-            }
-        };
+        let write = async { self.input.lock().await.write_data(&data, offset).await };
         let result = self.end_token.run_until_cancelled(write).await;
         result
             .unwrap_or_else(|| Err(io::Error::other("it has ended")))
@@ -236,7 +259,7 @@ impl Process {
         if self.terminal.is_some() {
             return Err(self.describe_failure("close stdin of", "it has a terminal; send Ctrl-D"));
         }
-        Ok(self.input.lock().await.take())
+        Ok(self.input.lock().await.sender.take())
     }
 
     pub(super) fn resize_terminal(&self, size: TerminalSize) -> Result<(), AgentError> {

@@ -20,7 +20,7 @@ use super::descriptors::{
 };
 use super::log_file::{LogFile, Source};
 use super::messages::{Outcome, Selector};
-use super::output::{Output, OutputStream};
+use super::output::{Output, OutputStream, StreamOptions};
 use super::running::{Process, StatusSource};
 use super::spawn::{create_command, spawn_command};
 use crate::account::Account;
@@ -93,6 +93,7 @@ impl ProcessTable {
         record: Record,
         account: Account,
         environment: &Variables,
+        reader_id: Option<u64>,
     ) -> Result<OutputStream, AgentError> {
         // The next agent must be able to receive the descriptors of all commands at once.
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / MAX_COUNT_PER_COMMAND;
@@ -109,7 +110,8 @@ impl ProcessTable {
                 .with_path("start", Path::new(&record.request.process.cmd))?;
         let pid = child.id().expect("the child has not been awaited");
         let output = self.add_entry(key, pid, &record, files.log);
-        let stream = self.open_stream(&output, pid, None);
+        let stream =
+            self.open_stream(&output, pid, StreamOptions { replay_offset: None, reader_id });
         let process = Process::new(key, pid, record, output, streams.input, streams.terminal);
         self.track_process(process, files.record, streams.outputs, StatusSource::Child(child));
         Ok(stream)
@@ -194,16 +196,16 @@ impl ProcessTable {
         }
     }
 
-    fn open_stream(&self, output: &Output, pid: u32, replay_offset: Option<u64>) -> OutputStream {
+    fn open_stream(&self, output: &Output, pid: u32, options: StreamOptions) -> OutputStream {
         let id = self.next_stream_id.fetch_add(1, Ordering::Relaxed);
-        output.open_stream(id, pid, replay_offset)
+        output.open_stream(id, pid, options)
     }
 
     /// Opens a stream of the newest command that matches, and prefers a running one.
     pub(super) fn connect_process(
         &self,
         selector: &Selector,
-        replay_offset: Option<u64>,
+        options: StreamOptions,
     ) -> Result<OutputStream, AgentError> {
         let entries = self.entries.lock();
         let matches = entries.values().filter(|entry| entry.is_selected(selector));
@@ -211,7 +213,7 @@ impl ProcessTable {
             Code::NotFound
                 .with_message(format_args!("no running or recently ended command has {selector:?}"))
         })?;
-        Ok(self.open_stream(&entry.output, entry.pid, replay_offset))
+        Ok(self.open_stream(&entry.output, entry.pid, options))
     }
 
     pub(super) fn confirm_stream(&self, id: u64, event_count: Option<usize>) -> io::Result<()> {
@@ -219,6 +221,12 @@ impl ProcessTable {
             .lock()
             .values()
             .try_for_each(|entry| entry.output.confirm_stream(id, event_count))
+    }
+
+    pub(super) fn acknowledge_output(&self, reader_id: u64, replay_offset: Option<u64>) {
+        for entry in self.entries.lock().values() {
+            entry.output.acknowledge_output(reader_id, replay_offset);
+        }
     }
 
     pub(super) async fn close_input(&self, selector: &Selector) -> Result<(), AgentError> {

@@ -10,6 +10,7 @@ mod metrics;
 mod output;
 mod ports;
 mod processes;
+mod readers;
 mod restarts;
 mod uploads;
 mod watches;

@@ -221,3 +221,23 @@ async fn upload_replaces_the_metadata_of_a_file_with_or_without_hard_links() {
         assert_eq!(response["entry"]["metadata"], expected);
     }
 }
+
+#[tokio::test]
+async fn form_field_is_not_a_file_and_a_refused_form_changes_nothing() {
+    let agent = TestAgent::new();
+    let field = "--X\r\nContent-Disposition: form-data; name=\"note\"\r\n\r\ndraft\r\n";
+    let file = &*encode_part("ignored");
+    for (parts, expected_status, expected_text) in [
+        ([field, file], 200, "new"),
+        ([file, field], 200, "new"),
+        ([field, field], 400, "previous"),
+        ([file, file], 400, "previous"),
+    ] {
+        upload_text(&agent, "file", "previous").await;
+        let (request, body) =
+            (create_multipart_request("?path=file"), parts.concat() + "--X--\r\n");
+        assert_eq!(agent.send_request(request, body).await.0, expected_status, "{parts:?}");
+        assert_eq!(read_text(&agent, "file"), expected_text, "{parts:?}");
+        assert_eq!(list_names(&agent.home), ["file"]);
+    }
+}

@@ -114,7 +114,7 @@ fn gateway_that_ignores_its_deadline_is_caught() {
 }
 
 /// Lets a mutation pass the checksums.
-fn repair_checksums(frame: &mut [u8]) -> Option<()> {
+pub(crate) fn repair_checksums(frame: &mut [u8]) -> Option<()> {
     let mut packet = Ipv4Packet::new_checked(frame.get_mut(ETHERNET_HEADER_LEN..)?).ok()?;
     packet.fill_checksum();
     let (source, destination) = (packet.src_addr().into(), packet.dst_addr().into());

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use sandplane_lifecycle::NetworkPolicy;
 use sandplane_network::{Gateway, GatewaySettings, HostNetwork};
+use smoltcp::wire::{ETHERNET_HEADER_LEN, Ipv4Packet, TcpPacket};
 
+use crate::faults::repair_checksums;
 use crate::fixture::StreamEnd::{Finished, Reset};
 use crate::fixture::*;
 
@@ -53,6 +55,52 @@ fn last_bytes_of_a_closed_connection_wait_for_a_slow_server() {
     peer.state.borrow_mut().is_stalled = false;
     fixture.run_until(|_| peer.state.borrow().has_received_end);
     assert_eq!(peer.state.borrow().received, b"last bytes");
+}
+
+#[test]
+fn queued_bytes_of_a_closed_connection_wait_for_a_slow_server() {
+    let mut fixture = Fixture::default();
+    fixture.connect(SERVER, b"last bytes");
+    fixture.connections[0].is_finished = true;
+    let peer = fixture.wait_for_peer(0);
+    peer.state.borrow_mut().is_finished = true;
+    peer.state.borrow_mut().withholds_acknowledgement = true;
+    fixture.run_steps(100);
+    (0..300).for_each(|_| fixture.run_step(Duration::from_secs(1)));
+    assert!(!peer.state.borrow().is_dropped, "unacknowledged data was discarded");
+    peer.state.borrow_mut().withholds_acknowledgement = false;
+    fixture.run_until(|_| peer.state.borrow().is_dropped);
+}
+
+/// With window scaling the advertised edge can retreat, so a correct guest sends such a segment.
+#[test]
+fn final_segment_that_exceeds_the_window_does_not_end_the_upload() {
+    let mut fixture = Fixture::default();
+    fixture.recorded_frames = Some(Vec::new());
+    fixture.connect(SERVER, &[]);
+    let peer = fixture.wait_for_peer(0);
+    fixture.run_steps(20);
+    let header = fixture.recorded_frames.take().unwrap().pop().unwrap();
+    let data = fixture.generate_bytes((128 << 10) + 2);
+    // The second pass repeats the segments, as after a timeout.
+    for is_server_stalled in [true, false] {
+        peer.state.borrow_mut().is_stalled = is_server_stalled;
+        fixture.gateway.poll(|_| true);
+        for (offset, chunk) in (0..).step_by(30_000).zip(data.chunks(30_000)) {
+            let mut frame = [&header, chunk].concat();
+            let length = frame.len() - ETHERNET_HEADER_LEN;
+            let mut packet = Ipv4Packet::new_unchecked(&mut frame[ETHERNET_HEADER_LEN..]);
+            packet.set_total_len(length as u16);
+            let mut segment = TcpPacket::new_unchecked(packet.payload_mut());
+            segment.set_seq_number(segment.seq_number() + offset);
+            segment.set_fin(offset + chunk.len() == data.len());
+            repair_checksums(&mut frame).unwrap();
+            fixture.gateway.receive_frame(&frame);
+            fixture.gateway.poll(|_| true);
+        }
+    }
+    let state = peer.state.borrow();
+    assert!(state.has_received_end && state.received == data, "{} bytes", state.received.len());
 }
 
 #[test]
