@@ -10,4 +10,20 @@ choice below prefers keeping the session. The options were compared by reasoning
 | When a timeout kills | At the host's idle report: that entry does not wait for the archive, and the host can still refuse the eviction | After the eviction, if nothing but the timeout caused it. This wastes one upload. |
 | Which clock | The snapshot's time and the leader's clock: one wrong clock deletes every session with a retention. The replicated retention clock: it needs periodic commits for as long as any session is paused, and gives no date. | The time that a majority of replicas has reached. A leader records the start in one more command. |
 
-A session that a drain has evicted never reaches its timeout, and stays unless it also has a retention.
+## Evidence for a timeout
+
+That design deleted sessions in use in nine ways, because it took the *kind* of an eviction for proof of a timeout, and the idle timer dated from when a wrong
+eviction cost one resume. No seed of `swarm` set an expiry. R42 replaced it: the state keeps a stage, which only a host's idle report advances, and which
+`store_session` voids on any change of the binding. A transition that is added later therefore keeps the session unless it says otherwise.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| An eviction without that evidence | Keep the session for good: each drain then leaks its sandboxes. Count the remainder: it needs the host's idle time, which is the doubtful value. | A leader counts the whole timeout again |
+| Outages shorter than the lease | Restart every VM's timer: a late heartbeat would delay all idle evictions, and then start them at once | Only a timeout that deletes needs gapless grants. The assignment says which. |
+| Outages of idle sessions | Restart at each new leader: a retention of a month would never end. Add the outage's length: a restarted replica does not know it. | Nothing expires until the cluster has served for the period again, for a retention at most 10 minutes. Replicas hand the measurement on, so a rolling restart is no outage. |
+| Timeouts during a rolling upgrade | Trust the marks of 0cb8704b | A new leader deletes on none, and the switch restarts them |
+
+A first version counted an update of the policy as activity. `swarm` refused it in 8 of 300 seeds, since an eviction that the host had accepted then
+followed that activity. It was not needed: the host checks its contact again when it closes admission.
+
+Still assumed: a majority of the wall clocks is right, and an interruption below two heartbeat intervals (hosts) or 3 s (replicas) only delays requests.

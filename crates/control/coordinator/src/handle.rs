@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use sandplane_consensus::{Replica, ReplicaConfig, StartError};
 use sandplane_lifecycle::{
     ClusterId, ClusterState, Command, HostId, LogIndex, LogStatus, Outcome, PriorityClass, Refusal,
-    SessionCommand, Term,
+    SessionCommand, SessionId, Term,
 };
 use sandplane_protocol::rpc::RpcClient;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Disk, Runtime};
 use sandplane_scheduler::Scheduler;
+use sandplane_testpoint::is_bug_planted;
 
 use crate::archive_progress::ArchiveProgress;
 use crate::backlog::{CommandKind, CommitBacklog, OpenCommand};
@@ -137,6 +138,7 @@ impl ClusterHandle {
             self.scheduler.lock().add_candidates(state, archived_index, &mut command)
         });
         let delays_reply = command.get_archive_wait().delays_reply;
+        let timeout_session = command.get_timeout_session().cloned();
         // A recovery archives its result before the cluster serves.
         let is_archiving =
             |state: &ClusterState| state.has_version5_rules() && state.recovery_phase().is_none();
@@ -144,6 +146,8 @@ impl ClusterHandle {
         if let Some(open_command) = open_command {
             open_command.record_commit(self.runtime.now());
         }
+        let delays_reply =
+            delays_reply || timeout_session.is_some_and(|id| self.may_delete_on_timeout(&id));
         match outcome {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             Ok(accepted) if delays_reply && self.read(is_archiving) => {
@@ -152,6 +156,12 @@ impl ClusterHandle {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    fn may_delete_on_timeout(&self, id: &SessionId) -> bool {
+        let (session, index) = (self.read(|state| state.get_session(id)), self.archive.get_index());
+        session.is_some_and(|session| session.may_delete_on_timeout(index))
+            && !is_bug_planted("r42_extension_precedes_archive")
     }
 
     /// Adds a client's command to the backlog, or gives `overloaded`.

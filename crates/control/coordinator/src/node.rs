@@ -15,6 +15,7 @@ use sandplane_snapshot::SnapshotEngine;
 use crate::CoordinatorConfig;
 use crate::api::admission::Admission;
 use crate::backlog::CommitBacklog;
+use crate::controllers::availability::Availability;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::leases::{LeaseController, Leases};
 use crate::controllers::pressure::CapacityQueue;
@@ -31,6 +32,7 @@ pub struct ReturnedBinding(pub SessionId, pub Epoch);
 pub(crate) struct Node {
     cluster: ClusterHandle,
     pub(crate) admission: Admission,
+    pub(crate) availability: Availability,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
     /// Set before `engine`.
@@ -56,6 +58,7 @@ impl Node {
         let backlog = CommitBacklog::new(admission.get_backlog_refusal_count());
         Ok(Self {
             admission,
+            availability: Availability::default(),
             engine: OnceLock::new(),
             archived_log: OnceLock::new(),
             host_streams: HostStreams::new(),

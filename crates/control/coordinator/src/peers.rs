@@ -17,6 +17,7 @@ use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
+use crate::controllers::availability::GetAvailability;
 use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::expiry::GetWallTime;
 use crate::controllers::placement::relay::GetStreamStates;
@@ -93,6 +94,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))
+        .route(GetAvailability::PATH, post(answer_query::<GetAvailability>))
         .route(GetCollectionProgress::PATH, post(answer_query::<GetCollectionProgress>))
         .route(GetComparisonStage::PATH, post(answer_query::<GetComparisonStage>))
         .route(GetSupportedRules::PATH, post(answer_query::<GetSupportedRules>))

@@ -23,8 +23,8 @@ const CHALLENGE_TIMEOUT: Duration = STORE_TIMEOUT.saturating_mul(2);
 
 /// Writes the tombstone for the reply to a delete, which is archived if the cluster has an archive.
 ///
-/// Only a recovery without the archive needs the tombstone, and the collector writes it before it removes
-/// any object or the record. So a slow store does not add its three requests to the archive's.
+/// Only a recovery without the archive needs the tombstone, and the collector writes it for each deleted
+/// session. So a slow store does not add its three requests to the archive's.
 pub(crate) async fn write_tombstone_for_reply(node: &Node, id: &SessionId) -> Result<(), ApiError> {
     let write = write_tombstone(node, id);
     if node.read(ClusterState::get_archived_timeline).is_none() {

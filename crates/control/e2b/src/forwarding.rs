@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use axum::body::HttpBody;
 use futures::future::{self, Either};
-use futures::{StreamExt, TryStreamExt, stream};
 use http::{HeaderValue, header};
 use sandplane_guest_agent::{CONNECT_PATH, FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
 use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
-use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::proxy::{buffer_short_body, rewrite_request, rewrite_response};
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_runtime::{Backoff, Body, Request, Response, TlsConnection};
@@ -28,7 +28,7 @@ use crate::sandbox::{
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A request with a body up to this size is buffered, so that it can be sent again.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
-/// How long an upload without a length is read before it counts as activity.
+/// How long a body is read before it counts as activity.
 const BUFFERING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers a restart of the host agent.
 const HOST_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,8 +74,18 @@ impl Adapter {
         request: Request,
     ) -> Result<Response, E2bError> {
         let (parts, mut body) = request.into_parts();
-        if path_prefix.is_empty() && parts.uri.path().starts_with("/files") {
-            body = self.buffer_small_body(body).await;
+        let is_small = match body.size_hint().upper() {
+            Some(length) => length <= MAX_BUFFERED_BYTES as u64,
+            // The JavaScript SDK declares no length for an upload.
+            None => path_prefix.is_empty() && parts.uri.path().starts_with("/files"),
+        };
+        if is_small {
+            body = buffer_short_body(&self.runtime, body, MAX_BUFFERED_BYTES, BUFFERING_TIMEOUT)
+                .await
+                .map_err(|error| {
+                    ErrorCode::Unavailable
+                        .with_message(format_args!("cannot read the body: {error}"))
+                })?;
         }
         let send = async |body, is_resume_required| {
             let (binding, fence, rollback_count) =
@@ -108,28 +118,6 @@ impl Adapter {
         match send(body, true).await? {
             Delivery::Answered(response) => Ok(response),
             Delivery::Refused(cause) => Err(describe_failure(id, cause)),
-        }
-    }
-
-    /// Gives `body` a length if it ends soon and is small. The JavaScript SDK declares none for an upload.
-    async fn buffer_small_body(&self, body: Body) -> Body {
-        if body.size_hint().upper().is_some() {
-            return body;
-        }
-        let (mut chunks, mut prefix) = (body.into_data_stream(), Vec::new());
-        let read_prefix = async {
-            while prefix.len() <= MAX_BUFFERED_BYTES {
-                let Some(chunk) = chunks.try_next().await? else { return Ok(true) };
-                prefix.extend_from_slice(&chunk);
-            }
-            Ok::<_, axum::Error>(false)
-        };
-        match self.runtime.timeout(BUFFERING_TIMEOUT, read_prefix).await {
-            Ok(Ok(true)) => prefix.into(),
-            Ok(Ok(false)) | Err(_) => {
-                Body::from_stream(stream::iter([Ok(prefix.into())]).chain(chunks))
-            }
-            Ok(Err(error)) => Body::from_stream(stream::iter([Err::<Vec<u8>, _>(error)])),
         }
     }
 

@@ -165,9 +165,10 @@ pub(crate) async fn pause_sandbox(
     let id = adapter.parse_sandbox_id(&id)?;
     let mut session = adapter.find_live_session(&id).await?;
     if session.state == SessionState::Idle && !session.rollback_required {
+        adapter.cancel_timeout(&session).await?;
         return Err(E2bError::AlreadyPaused(id));
     }
-    let rollback_count = session.rollback_count;
+    let (rollback_count, epoch) = (session.rollback_count, session.epoch);
     if matches!(session.state, SessionState::Active | SessionState::Evicting) {
         if let Err(error) = adapter.client.evict_session(&id, session.epoch).await
             && error.code() != Some(ErrorCode::StaleEpoch)
@@ -187,6 +188,9 @@ pub(crate) async fn pause_sandbox(
     if session.state != SessionState::Idle {
         let message = format!("sandbox {id} is not paused, because another request resumed it");
         return Err(ErrorCode::InvalidState.with_message(message).into());
+    }
+    if session.epoch != epoch {
+        adapter.cancel_timeout(&session).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -289,6 +293,17 @@ impl Adapter {
             return Err(ErrorCode::AlreadyExists.with_message(message).into());
         }
         Ok(session)
+    }
+
+    /// Keeps an idle sandbox until its next resume. A drain or capacity pressure may have evicted it, after
+    /// which its timeout still kills it.
+    async fn cancel_timeout(&self, session: &Session) -> Result<(), E2bError> {
+        if session.expiry.delete_on_timeout
+            && let Err(error) = self.client.evict_session(&session.id, session.epoch).await
+        {
+            return Err(self.explain_failure(&session.id, error).await);
+        }
+        Ok(())
     }
 
     /// Allows only the rollbacks that the session's `rollback_policy` accepts.

@@ -116,6 +116,10 @@ pub struct Assignment {
     /// Replaces the cluster's idle timeout.
     #[tag(18)]
     pub idle_timeout: Option<Duration>,
+    /// Whether the idle timeout ends in a delete. The host then counts it only while it is in contact
+    /// with the coordinators.
+    #[tag(46)]
+    pub deletes_on_timeout: bool,
     /// Replaces the idle timeout for an eviction under capacity pressure.
     #[tag(45)]
     pub early_idle_time: Option<Duration>,

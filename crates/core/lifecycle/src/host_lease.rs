@@ -11,6 +11,10 @@ use crate::{Instant, LeasePeriod};
 pub struct HostLease {
     period: LeasePeriod,
     deadline: Instant,
+    /// Grants have arrived without a gap since this time.
+    contact_start: Instant,
+    /// A later grant follows a gap.
+    contact_deadline: Instant,
 }
 
 impl HostLease {
@@ -28,6 +32,17 @@ impl HostLease {
             self.period = self.period.next();
         }
         self.deadline = deadline;
+    }
+
+    /// Records the arrival of a grant. Heartbeats follow each other within `heartbeat_interval`.
+    pub fn record_contact(&mut self, now: Instant, heartbeat_interval: Duration) {
+        self.contact_start = self.get_contact_start(now);
+        self.contact_deadline = now + heartbeat_interval * 2;
+    }
+
+    /// Returns the time since which the agent has run, and has reached a quorum of coordinators.
+    pub(crate) fn get_contact_start(&self, now: Instant) -> Instant {
+        if now < self.contact_deadline { self.contact_start } else { now }
     }
 
     /// Returns the current period, unless it has expired.

@@ -39,7 +39,7 @@ pub use cluster::cell::{CellMember, Region, SessionLocation};
 pub use cluster::placement::{
     AttemptOutcome, Candidate, FreeCapacity, MAX_PLACEMENT_COUNT, RestoreAttempt, VmDemand,
 };
-pub use cluster::session::expiry::{ExpiryObservation, ExpiryPolicy};
+pub use cluster::session::expiry::{ExpiryClock, ExpiryObservation, ExpiryPolicy};
 pub use cluster::session::network::SessionNetwork;
 pub use cluster::tenant::Tenant;
 pub use cluster::tenant::command::TenantCommand;

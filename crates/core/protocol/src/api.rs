@@ -111,7 +111,7 @@ pub struct Session {
     #[schema(value_type = u64)]
     #[serde(default)]
     pub expiry_generation: Generation,
-    /// The end of its retention, in RFC 3339 format. Set within a second after it has become idle.
+    /// When it expires while it is idle, in RFC 3339 format. Set within a second after it has become idle.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<jiff::Timestamp>,
     /// What the guest may reach.
@@ -278,7 +278,7 @@ pub struct SetMaxUnsavedAge {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Expiry {
-    /// Whether it is deleted once its idle timeout has evicted it.
+    /// Whether it is deleted once it has been unused for its idle timeout.
     pub delete_on_timeout: bool,
     /// It is deleted once it has been idle for this long: from 1 s to 365 days.
     pub retention_seconds: Option<u64>,

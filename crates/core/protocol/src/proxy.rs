@@ -1,11 +1,14 @@
 //! Rewriting guest requests and responses for the next hop.
 
+use std::time::Duration;
+
 use axum::extract::{FromRequestParts, MatchedPath};
 use axum::response::IntoResponse;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use sandplane_lifecycle::SessionId;
-use sandplane_runtime::{Body, Request, Response};
+use sandplane_runtime::{Body, Request, Response, Runtime};
 
 use crate::guest::GUEST_AGENT_HEADER;
 use crate::tunnel::UpgradeRequest;
@@ -19,6 +22,28 @@ const HOP_BY_HOP_HEADERS: [HeaderName; 5] = [
     header::TE,
     header::TRANSFER_ENCODING,
 ];
+
+/// Reads `body` ahead, and returns all of it. The result has a length only if the body has at most `max_bytes`,
+/// and has ended within `timeout`. No host counts this time as activity, so it must be short.
+pub async fn buffer_short_body(
+    runtime: &Runtime,
+    body: Body,
+    max_bytes: usize,
+    timeout: Duration,
+) -> Result<Body, axum::Error> {
+    let (mut chunks, mut prefix) = (body.into_data_stream(), Vec::new());
+    let read_prefix = async {
+        while prefix.len() <= max_bytes {
+            let Some(chunk) = chunks.try_next().await? else { return Ok(true) };
+            prefix.extend_from_slice(&chunk);
+        }
+        Ok::<_, axum::Error>(false)
+    };
+    if runtime.timeout(timeout, read_prefix).await.unwrap_or(Ok(false))? {
+        return Ok(prefix.into());
+    }
+    Ok(Body::from_stream(stream::iter([Ok(prefix.into())]).chain(chunks)))
+}
 
 /// The path parameters of a guest route. The guest's own path is never decoded.
 #[derive(Debug)]

@@ -27,6 +27,7 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         migration_grant: None,
         is_departure_requested: false,
         is_verification_required: false,
+        deletes_on_timeout: false,
         early_idle_time: None,
         session: session.clone(),
         vm,

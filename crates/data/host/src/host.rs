@@ -261,6 +261,7 @@ impl Host {
         let now = self.runtime.now();
         let previous_period = state.lease.valid_period(now);
         state.lease.extend(now, sent_at, state.timeouts.lease_duration);
+        state.lease.record_contact(now, state.timeouts.heartbeat_interval());
         let Some(period) = state.lease.valid_period(now) else { return };
         self.driver.set_lease(period, state.lease.deadline());
         if previous_period != Some(period) {

@@ -53,7 +53,7 @@ enum SessionCommand {
     SetExpiry {
         /// The session
         id: SessionId,
-        /// Delete it once its idle timeout has evicted it
+        /// Delete it once it has been unused for its idle timeout
         #[arg(long)]
         delete_on_timeout: bool,
         /// Delete it once it has been idle for this long

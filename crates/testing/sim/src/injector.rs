@@ -214,6 +214,7 @@ impl Injector<'_> {
             }
             FaultKind::WallClockStep(node, seconds) => {
                 cluster.get_machine(node).step_wall_clock(SignedDuration::from_secs(seconds));
+                cluster.monitor().state.lock().expiry.record_clock_step(cluster.resolve_node(node));
             }
             _ => {}
         }

@@ -35,6 +35,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &
 const ADOPTION_TEST: &str = "core/lifecycle/tests/machines/recovery/adoption.rs";
 const CELLS_TEST: &str = "control/router/tests/region/uniqueness.rs";
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
+const EXPIRY_TEST: &str = "core/lifecycle/tests/machines/expiry.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const MIGRATION_TEST: &str = "testing/sim/tests/orderings/migrations.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
@@ -229,6 +230,13 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r41_qualified_path_is_trusted", Isolation, "foreign_name_resolved", 100),
     expect_swarm("r41_resume_ignores_quota", Isolation, "quota_exceeded", 200),
     expect_swarm("r41_stale_replica_accepts_key", Isolation, "revoked_key_accepted", 400),
+    expect_test("r37_import_keeps_policies", EXPIRY_TEST),
+    expect_swarm("r42_early_eviction_is_timeout", P2, "expired_while_in_use", 5000),
+    expect_swarm("r42_evict_keeps_timeout", P2, "cancelled_timeout_deleted", 5000),
+    expect_swarm("r42_extension_precedes_archive", P2, "expired_under_former_setting", 5000),
+    expect_test("r42_failed_create_keeps_expiry", EXPIRY_TEST),
+    expect_swarm("r42_outage_counts_as_idle", P2, "expired_while_in_use", 5000),
+    expect_swarm("r42_timeout_survives_change", P2, "expired_while_in_use", 5000),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),

@@ -144,7 +144,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         expiry: session.expiry_policy().into(),
         expiry_generation: session.expiry_generation(),
         expires_at: session
-            .get_retention_end()
+            .get_expiry_time()
             .and_then(|time| jiff::Timestamp::from_millisecond(time).ok()),
         network: session.network().get_policy().clone(),
         network_generation: session.network().generation,

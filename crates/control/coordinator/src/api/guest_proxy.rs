@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::HttpBody;
@@ -13,7 +14,7 @@ use http_body_util::BodyExt;
 use sandplane_lifecycle::{Session, SessionId, SessionState};
 use sandplane_protocol::api::{self, Binding};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
-use sandplane_protocol::proxy::{GuestPath, rewrite_request, rewrite_response};
+use sandplane_protocol::proxy::{GuestPath, buffer_short_body, rewrite_request, rewrite_response};
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -31,6 +32,8 @@ const GUEST_ROUTE_SEGMENT_COUNT: usize = 4;
 const MAX_REFUSAL_BYTES: u64 = 4096;
 /// A request with a body up to this size is sent again if a migration has held it.
 const MAX_COPIED_BYTES: usize = 64 << 10;
+/// A body that takes longer is forwarded as it arrives. This is half of the shortest idle timeout of a session.
+const COPY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Resumes the session and delivers the request at most once. The resume counts as activity, so no idle
 /// eviction comes between the two.
@@ -54,7 +57,7 @@ pub(super) async fn proxy_guest_request(
     };
     let permit = node.admission.guest_requests.admit_request();
     let (request, copy) =
-        if permit.is_ok() { copy_small_request(request).await } else { (request, None) };
+        if permit.is_ok() { copy_small_request(&node, request).await } else { (request, None) };
     drop(permit);
     let mut result = forward(&session, request).await;
     if let Some(copy) = copy
@@ -89,13 +92,20 @@ pub(super) async fn proxy_guest_request(
     })
 }
 
-/// Returns `request`, and a copy of it if its body is short and arrives without an error.
-async fn copy_small_request(request: Request) -> (Request, Option<Request>) {
+/// Returns `request`, and a copy of it if its body is short and arrives soon and without an error.
+async fn copy_small_request(node: &Node, request: Request) -> (Request, Option<Request>) {
     if request.body().size_hint().upper().is_none_or(|length| length > MAX_COPIED_BYTES as u64) {
         return (request, None);
     }
     let (head, body) = request.into_parts();
-    match axum::body::to_bytes(body, MAX_COPIED_BYTES).await {
+    let body = match buffer_short_body(&node.runtime, body, MAX_COPIED_BYTES, COPY_TIMEOUT).await {
+        Ok(body) if body.size_hint().exact().is_none() => {
+            return (Request::from_parts(head, body), None);
+        }
+        Ok(body) => axum::body::to_bytes(body, MAX_COPIED_BYTES).await,
+        Err(error) => Err(error),
+    };
+    match body {
         Ok(data) => (
             Request::from_parts(head.clone(), data.clone().into()),
             Some(Request::from_parts(head, data.into())),

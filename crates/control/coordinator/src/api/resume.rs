@@ -30,6 +30,7 @@ use super::verification::{
 };
 use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::expiry::{postpone_expiry, postpone_expiry_during};
 use crate::controllers::recovery::{
     prepare_recovered_session, read_recovered_state, store_rollback_hint,
 };
@@ -129,16 +130,17 @@ pub(super) async fn resume(
     id: &SessionId,
     request: ResumeRequest,
 ) -> Result<(api::Session, Attempt), ResumeError> {
-    let result = make_active(node, id, request).await;
-    result.inspect_err(|error| {
-        use ErrorCode::{NoCapacity, Overloaded, Unavailable};
-        if let ResumeError::Other(ApiError {
-            code: Unavailable | NoCapacity | Overloaded, ..
-        }) = error
-        {
+    use ErrorCode::{NoCapacity, Overloaded, QuotaExceeded, Unavailable};
+    let result = postpone_expiry_during(node, id, pin!(make_active(node, id, request))).await;
+    if let Err(ResumeError::Other(ApiError { code, .. })) = &result
+        && matches!(code, Unavailable | NoCapacity | Overloaded | QuotaExceeded)
+    {
+        if *code != QuotaExceeded {
             node.resume_times.failure_count.inc();
         }
-    })
+        Box::pin(postpone_expiry(node, id)).await;
+    }
+    result
 }
 
 async fn make_active(

@@ -1,12 +1,15 @@
 //! As the leader, starts the retention of idle sessions and deletes those that have expired.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 use sandplane_encoding::Numbered;
+use sandplane_lifecycle::{ClusterState, ExpiryClock, SessionCommand, SessionId};
 use sandplane_protocol::rpc::Rpc;
 
 use crate::gate::RecoveryGate;
+use crate::log_comparison::ComparisonStage;
 use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
@@ -54,7 +57,12 @@ pub(crate) async fn expire_sessions(node: &Node) {
             state.get_next_expiry_time().is_some_and(|time| time <= local_time)
                 && node.is_store_trusted(state)
         });
-        if !is_due || !node.is_leader() || !node.has_whole_log() {
+        // The comparison's stage is read first, because it finishes only after a loss is committed.
+        if !is_due
+            || !node.is_leader()
+            || node.get_comparison_stage() != ComparisonStage::Finished
+            || !node.read(ClusterState::has_current_expiry_policies)
+        {
             continue;
         }
         // The clocks are read after the state, so no retention starts before its session was idle.
@@ -63,18 +71,51 @@ pub(crate) async fn expire_sessions(node: &Node) {
         let Some(bounds) = compute_bounds(times.collect(), node.config.replica.peers.len()) else {
             continue;
         };
-        let commands = state.list_expiry_commands(bounds.earliest).take(MAX_ROUND_COMMAND_COUNT);
-        let proposals = Vec::from_iter(commands.map(|mut command| {
-            if let sandplane_lifecycle::SessionCommand::StartRetention(observation) = &mut command {
-                observation.unix_millis = bounds.latest;
-            }
-            node.propose(command)
-        }));
+        let clock = ExpiryClock {
+            earliest_unix_millis: bounds.earliest,
+            latest_unix_millis: bounds.latest,
+            available_duration: node.availability.get_duration(node.runtime.now()),
+            default_idle_timeout: node.config.timeouts.idle_timeout,
+        };
+        let commands = state.list_expiry_commands(clock).take(MAX_ROUND_COMMAND_COUNT);
+        let proposals = Vec::from_iter(commands.map(|command| node.propose(command)));
         drop(state);
         let results = stream::iter(proposals).buffer_unordered(MAX_ROUND_COMMAND_COUNT);
         let applied = results.filter(|result| std::future::ready(matches!(result, Ok(Ok(_)))));
         has_backlog = applied.count().await == MAX_ROUND_COMMAND_COUNT;
     }
+}
+
+/// Restarts the retention or timeout of an idle session that a client is trying to resume.
+pub(crate) async fn postpone_expiry(node: &Node, id: &SessionId) {
+    let is_counting = node.read(|state| {
+        state.has_version6_rules()
+            && state.get_session(id).is_some_and(|session| session.get_expiry_time().is_some())
+    });
+    if is_counting {
+        // It fails only in an outage, which delays the expiry too.
+        node.propose(SessionCommand::PostponeExpiry(id.clone())).await.ok();
+    }
+}
+
+/// Keeps session `id` from expiring until `request` ends.
+pub(crate) async fn postpone_expiry_during<T>(
+    node: &Node,
+    id: &SessionId,
+    request: impl Future<Output = T>,
+) -> T {
+    let session = node.read(|state| state.get_session(id));
+    let has_expiry = session.is_some_and(|it| it.expiry_policy() != Default::default());
+    let postponements = async {
+        if !has_expiry {
+            return future::pending().await;
+        }
+        loop {
+            node.runtime.sleep(POLL_INTERVAL / 2).await;
+            Box::pin(postpone_expiry(node, id)).await;
+        }
+    };
+    future::select(pin!(request), pin!(postponements)).await.factor_first().0
 }
 
 #[cfg(test)]

@@ -291,6 +291,9 @@ impl<'de, Record: Deserialize<'de> + Into<StoredRecord>> Visitor<'de>
                 StoredRecord::Decoded(session) => {
                     state.insert_decoded_session(Arc::unwrap_or_clone(session))
                 }
+                StoredRecord::Unindexed(id, spec, bytes) if !bytes.is_unindexed() => {
+                    state.insert_decoded_session(bytes.decode_session(&id, spec))
+                }
                 StoredRecord::Unindexed(id, spec, bytes) => {
                     let spec = state.shared_specs.share_spec(spec, &state.templates);
                     state.usage.replace_usage(&id, Usage::ZERO, Usage::IDLE_SESSION);

@@ -138,6 +138,7 @@ impl Transaction<'_> {
             return;
         }
         let had_version4_rules = self.has_version4_rules();
+        let had_version6_rules = self.state.has_version6_rules();
         self.state.rules_version = version;
         if self.has_version4_rules() && !had_version4_rules {
             self.mark_upgraded_hosts();
@@ -147,5 +148,23 @@ impl Transaction<'_> {
                 self.store_session(Arc::unwrap_or_clone(session));
             }
         }
+        if self.state.has_version6_rules() && !had_version6_rules {
+            self.upgrade_policies();
+        }
+    }
+
+    fn upgrade_policies(&mut self) {
+        // A freeze until the switch is archived would abort the VMs' requests.
+        let delays_vms = std::mem::replace(&mut self.delays_vms, false);
+        for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
+            let is_reset = self.upgrade_recovered_policies(&mut session);
+            if session.expiry_policy().deletes_on_timeout {
+                self.upgrade_timeout(&mut session);
+            } else if !is_reset {
+                continue;
+            }
+            self.store_session(session);
+        }
+        self.delays_vms = delays_vms;
     }
 }

@@ -73,6 +73,7 @@ impl<'a> Transaction<'a> {
         }
         if let Some(previous) = &previous {
             self.fence_earlier_resumes(previous, &mut session);
+            self.reconcile_expiry(previous, &mut session);
         }
         self.add_archive_waits(previous.as_deref(), &mut session);
         self.state.update_indexes(previous.as_deref(), &session);
@@ -149,6 +150,7 @@ impl Session {
             && self.get_verification_key().is_none()
             && !self.has_epoch_alarm()
             && !self.is_rollback_required()
+            && !self.extension().expiry.has_policy()
     }
 }
 

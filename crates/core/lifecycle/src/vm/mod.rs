@@ -229,6 +229,8 @@ pub struct VmMachine {
     /// Rises whenever the open requests are aborted, which voids their tickets.
     abort_count: u64,
     last_activity: Instant,
+    /// When the VM last began to run. That follows each freeze, and so each abort of open requests.
+    run_start: Instant,
     background: BackgroundWork,
 }
 
@@ -269,6 +271,7 @@ impl VmMachine {
             open_stream_count: 0,
             abort_count: 0,
             last_activity: now,
+            run_start: now,
             background: BackgroundWork::default(),
         }
     }
@@ -397,7 +400,12 @@ impl VmMachine {
             }
             Observation::UnsavedWritesReceived(ages) => self.checkpoints.inherit_writes(ages, now),
             Observation::RestoreFailed(failure) => self.process = Process::RestoreFailed(failure),
-            Observation::Running(period) => self.set_run_state(RunState::Running(period)),
+            Observation::Running(period) => {
+                if !is_bug_planted("r42_outage_counts_as_idle") {
+                    self.run_start = now;
+                }
+                self.set_run_state(RunState::Running(period));
+            }
             Observation::Frozen => {
                 self.awaits_freeze = false;
                 // A frozen VM is not measured.
@@ -490,9 +498,21 @@ impl VmMachine {
                 .is_some_and(|period| self.process == Process::Alive(RunState::Running(period)))
     }
 
-    /// Returns when the VM becomes idle, or `None` while a request is open.
+    /// Returns when the VM becomes idle, or `None` while a request is open. Only the time in which a
+    /// client could have used the VM counts (R42).
     fn get_idle_deadline(&self, host: &HostView) -> Option<Instant> {
-        (self.open_request_count == 0).then(|| self.last_activity + self.get_idle_timeout(host))
+        let mut start = self.last_activity.max(self.run_start);
+        if self.assignment().is_some_and(|assignment| assignment.deletes_on_timeout)
+            && !is_bug_planted("r42_outage_counts_as_idle")
+        {
+            let is_usable = self.is_running(host) && !self.is_closed_for_migration();
+            start = if is_usable {
+                start.max(host.lease.get_contact_start(host.now))
+            } else {
+                host.now
+            };
+        }
+        (self.open_request_count == 0).then(|| start + self.get_idle_timeout(host))
     }
 
     /// Returns the session's idle timeout, or else the cluster's.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use sandplane_lifecycle::*;
 
 pub(crate) const TERM: Term = Term(1);
+/// A larger state is not encoded and loaded after each command.
+const MAX_RELOADED_SESSION_COUNT: usize = 32;
 
 pub(crate) fn parse_name<T: std::str::FromStr<Err = InvalidName>>(name: &str) -> T {
     name.parse().expect("the name is valid")
@@ -75,11 +77,19 @@ impl Fixture {
         fixture
     }
 
+    /// Also asserts that a replica which loads the resulting state has the same records and indexes.
     pub(crate) fn apply(&mut self, command: impl Into<Command>) -> Outcome {
         self.index = self.index.next();
         let mut command = command.into();
         self.scheduler.add_candidates(&self.state, self.index, &mut command);
-        self.state.apply(TERM, self.index, command).0
+        let outcome = self.state.apply(TERM, self.index, command).0;
+        if self.state.get_session_id_at(MAX_RELOADED_SESSION_COUNT).is_none() {
+            let image = postcard::to_vec(&self.state).expect("the state is encodable");
+            let loaded_state: ClusterState =
+                sandplane_encoding::decode(&image).expect("the image is valid");
+            assert!(loaded_state == self.state, "{loaded_state:#?} differs from {:#?}", self.state);
+        }
+        outcome
     }
 
     pub(crate) fn commit(&mut self, command: impl Into<Command>) -> Accepted {

@@ -13,6 +13,7 @@ use sandplane_testpoint::record_coverage;
 use sandplane_vm::Geometry;
 
 use super::catalog::get_entry_parent;
+use super::expiry::ExpiryEvent;
 use super::hosts::HostChange;
 use super::restore::restore_snapshot;
 use super::resumes::check_late_duplicate;
@@ -80,7 +81,10 @@ impl Monitor {
         };
         let (host_command, rewrites) = (HostChange::new(&command), list_rewrites(&command));
         let entry_parent = get_entry_parent(&command);
+        let expiry_event = ExpiryEvent::from_command(&command);
         let (outcome, effect) = committed.apply(term, index, command);
+        let expiry_event = expiry_event.filter(|_| outcome.is_ok());
+        self.check_expiry(state, &previous_state, expiry_event, &effect.sessions);
         if let Some(parent) = entry_parent {
             state.observe_entry(parent, &outcome);
         }
@@ -318,11 +322,16 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
             return reports.iter().map(describe).collect();
         }
         Command::Session(SessionCommand::Create(request, _)) => Some(&request.id),
+        Command::Session(SessionCommand::StartRetention(it) | SessionCommand::Expire(it)) => {
+            Some(&it.session)
+        }
         Command::Session(SessionCommand::Resume(session, ..))
         | Command::Session(SessionCommand::Evict(session, _))
         | Command::Session(SessionCommand::Checkpoint(session, _))
         | Command::Session(SessionCommand::UpdateIdleTimeout { session, .. })
         | Command::Session(SessionCommand::UpdateMaxUnsavedAge { session, .. })
+        | Command::Session(SessionCommand::UpdateExpiryPolicy { session, .. })
+        | Command::Session(SessionCommand::PostponeExpiry(session))
         | Command::Integrity(IntegrityCommand::RequestVerification(session))
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })

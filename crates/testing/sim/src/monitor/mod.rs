@@ -8,6 +8,7 @@
 mod bindings;
 mod catalog;
 mod commands;
+mod expiry;
 mod hosts;
 mod integrity;
 mod leases;
@@ -95,6 +96,8 @@ pub(crate) struct Monitor {
     /// `None` if early evictions are disabled.
     pressure_idle_time: Option<Duration>,
     has_bounded_drift: bool,
+    clock_rate_range: (f64, f64),
+    replica_count: usize,
     has_faults: AtomicBool,
     has_violation: AtomicBool,
     violations: Mutex<Vec<Violation>>,
@@ -114,6 +117,7 @@ pub(crate) struct MonitorState {
     /// By the number of the host.
     pub(crate) host_puts: BTreeMap<usize, truth::HostPuts>,
     pub(crate) catalog: catalog::CatalogTruth,
+    pub(crate) expiry: expiry::ExpiryTruth,
     releases: releases::Releases,
     served_bindings: bindings::ServedBindings,
     confirmed_policies: network::ConfirmedPolicies,
@@ -201,6 +205,8 @@ impl Monitor {
                 idle_timeout: config.timeouts.idle_timeout,
                 pressure_idle_time: Some(config.pressure_idle_time).filter(|time| !time.is_zero()),
                 has_bounded_drift: config.has_bounded_drift(),
+                clock_rate_range: config.get_clock_rate_range(),
+                replica_count: config.replica_count,
                 has_faults: AtomicBool::new(false),
                 has_violation: AtomicBool::new(false),
                 violations: Mutex::default(),

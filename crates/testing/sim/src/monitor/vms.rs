@@ -41,6 +41,9 @@ impl Monitor {
             _ => {}
         });
         let state = &mut *self.state.lock();
+        if matches!(event, VmEvent::Ran { .. } | VmEvent::RequestSent) {
+            state.expiry.record_use(id, self.world.now());
+        }
         let wait_result = state.check_vm_wait(id, vm.key().vm, event);
         let MonitorState { committed, sessions, preloaded, undisturbed, .. } = state;
         self.report_result(Some(id), super::undisturbed::check_vm(undisturbed, vm, event));

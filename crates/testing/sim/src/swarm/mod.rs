@@ -9,6 +9,7 @@ mod caches;
 mod coverage;
 mod damage_allowance;
 mod drains;
+mod expiry;
 mod family;
 mod faults;
 mod former_writer;
@@ -61,6 +62,8 @@ pub struct Plan {
     pub has_family: bool,
     /// Whether a further client uses a session with the automatic rollback policy.
     pub has_automatic_rollback: bool,
+    /// Whether further clients use sessions that expire.
+    pub has_expiry: bool,
     /// The time between two migrations that an operator requests, if any.
     pub migration_interval: Option<Duration>,
     /// Whether further clients have the keys of tenants, and the family belongs to one.
@@ -117,7 +120,8 @@ impl Plan {
         let family = Family::new(self, cluster);
         let clients = join(
             join(join_all(self.spawn_clients(cluster, load)), family.run(self.duration)),
-            futures::future::join4(
+            futures::future::join5(
+                self.use_expiring_sessions(cluster),
                 self.run_tenants(cluster),
                 self.update_network_policies(cluster),
                 automatic_rollback.run_load(),
@@ -150,6 +154,7 @@ impl Plan {
         self.finish_drains(cluster, healed_at).await;
         cluster.repair_objects();
         self.wait_for_idle_guests(cluster).await;
+        self.audit_expiring_sessions(cluster).await;
         load.audit(&runtime, &cluster.create_client(runtime.clone()), bound).await;
         family.audit(bound).await;
         automatic_rollback.audit_session(bound).await;
@@ -218,6 +223,7 @@ impl Plan {
         let size = self.load.size;
         let session_count = self.load.session_count
             + usize::from(self.has_family) * family::MAX_LIVE_SESSIONS
+            + usize::from(self.has_expiry) * expiry::CLIENT_COUNT
             + usize::from(self.has_tenants) * tenants::MAX_RUNNING_SESSIONS;
         2 * session_count as u64 * (size.memory_bytes + size.disk_bytes)
     }

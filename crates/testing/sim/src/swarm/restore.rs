@@ -90,6 +90,7 @@ impl Plan {
                     if has_tail {
                         resume_in_tail(cluster, &operator).await;
                     }
+                    self.extend_timeout_in_tail(cluster).await;
                     // Replicas can be lost before they write the first segment.
                     let allows_import = !cluster.has_archived_log();
                     let tenants = list_tenants(cluster);
@@ -111,6 +112,7 @@ impl Plan {
                 cluster
                     .wait_until(world.now() + bound, || check_rollback_admission(cluster))
                     .await?;
+                self.audit_expiring_sessions(cluster).await;
                 save_all_vms(cluster, &operator, bound).await?;
                 undrain_hosts(&operator).await.map_err(|error| error.to_string())?;
                 family.audit(bound).await;
@@ -147,8 +149,9 @@ impl Plan {
             operator.export_backup().await.ok()
         });
         let clients = join(join_all(plan.spawn_clients(cluster, &load)), family.run(plan.duration));
-        let faults = join(
+        let faults = join3(
             inject_faults(cluster, &plan.faults, plan.duration),
+            plan.use_expiring_sessions(cluster),
             plan.migrate_sessions(cluster),
         );
         join3(export_backup, clients, faults).await.0.ok().flatten()
@@ -235,13 +238,14 @@ fn count_misdirected_replicas(faults: &[Fault]) -> usize {
     nodes.filter(|node| !matches!(node, Node::Host(_))).collect::<BTreeSet<_>>().len()
 }
 
+pub(super) fn set_archive_stalled(cluster: &Cluster, is_stalled: bool) {
+    for replica in cluster.list_replicas() {
+        cluster.store().set_writes_denied(cluster.get_machine(replica), is_stalled);
+    }
+}
+
 /// Starts a VM whose commands are not archived, so that a replay can learn of it only from its host.
 async fn resume_in_tail(cluster: &Cluster, client: &Client) {
-    let set_archive_stalled = |is_stalled| {
-        for replica in cluster.list_replicas() {
-            cluster.store().set_writes_denied(cluster.get_machine(replica), is_stalled);
-        }
-    };
     let resume = async {
         let sessions = client.list_all_sessions(&Default::default()).await.ok()?;
         let Session { id, epoch, .. } = sessions.into_iter().find(|session| {
@@ -251,13 +255,13 @@ async fn resume_in_tail(cluster: &Cluster, client: &Client) {
         })?;
         client.evict_session(&id, epoch).await.ok()?;
         client.wait_for_session(&id, |session| session.state == SessionState::Idle).await.ok()?;
-        set_archive_stalled(true);
+        set_archive_stalled(cluster, true);
         client.open_guest(&id).write(Device::Disk, 0, vec![8; 10].into()).await.ok()
     };
     if let Ok(Some(_)) = cluster.operator_runtime().timeout(TAIL_TIMEOUT, resume).await {
         record_coverage("vm_started_in_tail");
     }
-    set_archive_stalled(false);
+    set_archive_stalled(cluster, false);
 }
 
 fn list_tenants(cluster: &Cluster) -> Vec<(TenantName, Option<Quotas>)> {

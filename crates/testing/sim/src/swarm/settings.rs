@@ -90,6 +90,7 @@ impl Plan {
             load,
             has_family,
             has_automatic_rollback,
+            has_expiry: false,
             migration_interval: None,
             has_tenants,
             client_count: rng.random_range(1..=5),
@@ -107,6 +108,7 @@ impl Plan {
             },
         }
         .add_migrations()
+        .add_expiry()
     }
 }
 

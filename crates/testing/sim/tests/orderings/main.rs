@@ -10,6 +10,7 @@ mod cleanup;
 mod damage;
 mod drains;
 mod duplicates;
+mod expiry;
 mod handles;
 mod host_disks;
 mod loading;

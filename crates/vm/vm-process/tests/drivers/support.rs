@@ -46,6 +46,7 @@ fn create_destroy_permit(key: &VmKey) -> DestroyPermit {
         migration_grant: None,
         is_departure_requested: false,
         is_verification_required: false,
+        deletes_on_timeout: false,
         early_idle_time: None,
         session: key.session.clone(),
         vm: key.vm,

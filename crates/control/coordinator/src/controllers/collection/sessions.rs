@@ -128,6 +128,11 @@ impl Collector<'_> {
         drop(state);
         if !objects.is_empty() {
             self.delete_objects(&session, &retention, objects).await?;
+        } else if session.dead_reason() == Some(DeadReason::Deleted)
+            && engine.has_tombstone(id).await != Ok(true)
+        {
+            // An expiry writes none, and a delete on a slow store is answered without one.
+            write_tombstone(node, id).await?;
         }
         if !entries.is_empty() {
             record_coverage("loan_ended");

@@ -152,8 +152,10 @@ async fn run_eviction_round(
     overdue_index: LogIndex,
 ) -> bool {
     let state = cluster.read(Clone::clone);
-    let vm_count: u64 = state.hosts().map(Host::vm_count).sum();
-    let reserve_count = MAX_ROUND_DEMAND_COUNT.min((vm_count / RESERVE_DIVISOR) as usize);
+    let reserve_count = reserve_demand.map_or(0, |demand| {
+        MAX_ROUND_DEMAND_COUNT
+            .min(state.count_reserve_vms(demand.get_size(), RESERVE_DIVISOR) as usize)
+    });
     let reserve = reserve_demand.into_iter().cycle().take(reserve_count);
     let requests = || demands.iter().filter(|(_, demand)| !demand.is_outdated(&state));
     let mut plan = CapacityPlan::new(&state, |host| host.predict_free_capacity(overdue_index));

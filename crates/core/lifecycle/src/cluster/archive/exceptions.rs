@@ -2,7 +2,7 @@
 
 use crate::{
     CatalogCommand, Command, HostCommand, IntegrityCommand, PlacementCommand, SessionCommand,
-    VmEvent,
+    SessionId, VmEvent,
 };
 
 /// The effects of a command that wait until its entry is archived.
@@ -15,6 +15,18 @@ pub struct ArchiveWait {
 }
 
 impl Command {
+    /// Returns the session whose timeout the command extends or cancels. The reply waits for the archive
+    /// if that timeout [may delete](crate::Session::may_delete_on_timeout) the session.
+    pub fn get_timeout_session(&self) -> Option<&SessionId> {
+        match self {
+            Self::Session(
+                SessionCommand::Evict(session, _)
+                | SessionCommand::UpdateIdleTimeout { session, .. },
+            ) => Some(session),
+            _ => None,
+        }
+    }
+
     /// Returns what waits for the command's entry. Whatever it returns, a retirement, a recorded snapshot,
     /// the activation of a rollback and the start of a lease have their own waits.
     pub fn get_archive_wait(&self) -> ArchiveWait {
@@ -26,6 +38,7 @@ impl Command {
                 | SessionCommand::ForceDrainEviction(..)
                 | SessionCommand::Checkpoint(..)
                 | SessionCommand::StartRetention(_)
+                | SessionCommand::PostponeExpiry(_)
                 | SessionCommand::UpdateIdleTimeout { .. },
             )
             | Self::Host(

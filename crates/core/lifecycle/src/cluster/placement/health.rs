@@ -69,6 +69,8 @@ impl Transaction<'_> {
     ) -> Result<(), Refusal> {
         let host = self.state.require_host(id)?;
         host.check_incarnation(incarnation)?;
+        let is_reachable_again = host.faults.contains(HostHealth::Unresponsive)
+            && !faults.contains(HostHealth::Unresponsive);
         if !faults.is_empty() && is_bug_planted("r26_unhealthy_host_loses_lease") {
             let lease = LeaseId::new(host, incarnation, host.lease());
             self.degrade_lease(&lease, LeaseState::Expired)?;
@@ -79,6 +81,9 @@ impl Transaction<'_> {
             });
         } else {
             self.record_legacy_health(id, faults.to_health());
+        }
+        if is_reachable_again {
+            self.restart_host_timeouts(id);
         }
         Ok(())
     }

@@ -97,6 +97,19 @@ impl Host {
 }
 
 impl ClusterState {
+    /// Returns how many VMs of `size` make up one part in `divisor` of the VMs, and at most that part of the
+    /// hosts' memory and disk.
+    pub fn count_reserve_vms(&self, size: VmSize, divisor: u64) -> u64 {
+        let hosts = || self.hosts().filter(|host| host.state() == HostState::Ready);
+        let count_fitting = |get_limit: fn(&Host) -> u64, bytes: u64| {
+            hosts().map(get_limit).fold(0, u64::saturating_add) / bytes.max(1)
+        };
+        let vm_count: u64 = self.hosts().map(Host::vm_count).sum();
+        let memory_count = count_fitting(|host| host.capacity.memory_bytes, size.memory_bytes);
+        let disk_count = count_fitting(|host| host.capacity.disk_bytes, size.disk_bytes);
+        vm_count.min(memory_count).min(disk_count) / divisor
+    }
+
     /// Returns the VM that a create or resume would start.
     pub fn find_vm_demand(&self, command: &SessionCommand) -> Option<VmDemand> {
         if let SessionCommand::Resume(id, options, _) = command {

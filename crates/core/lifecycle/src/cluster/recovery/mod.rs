@@ -10,6 +10,7 @@ pub(crate) mod backup_check;
 pub(crate) mod command;
 mod fields;
 pub(crate) mod lost_log;
+mod policies;
 pub(crate) mod record_hint;
 pub(crate) mod recovered_spec;
 pub(crate) mod replay;
@@ -324,6 +325,7 @@ impl Transaction<'_> {
             if !session.exists() {
                 session.first_epoch = Epoch(floor);
             } else if session.deleted_at_epoch.is_none() {
+                self.reset_policies(&mut session);
                 self.mark_unverified(&mut session);
             }
             self.store_session(session);
@@ -385,6 +387,7 @@ impl Transaction<'_> {
             session.extension_mut().network =
                 SessionNetwork::new(NetworkPolicy::CLOSED, Generation::default());
         }
+        self.reset_policies(&mut session);
         self.mark_unverified(&mut session);
         session
     }

@@ -362,6 +362,9 @@ impl Transaction<'_> {
             session.starting = None;
             session.forget_migration();
             session.clear_restore_attempts();
+            if replay.has_gap && session.exists() {
+                self.reset_policies(&mut session);
+            }
             match replay.latest_vms.get(&session.id) {
                 Some(vm) => self.adopt_latest_vm(&mut session, vm),
                 None if has_all_witnesses || session.deleted_at_epoch.is_some() => {}

@@ -134,12 +134,16 @@ pub enum SessionCommand {
         #[tag(3)]
         policy: ExpiryPolicy,
     },
-    /// Starts the retention of an idle session.
+    /// Starts the retention of an idle session, and its timeout.
     #[tag(22)]
     StartRetention(ExpiryObservation),
     /// Deletes an idle session whose time has come.
     #[tag(23)]
     Expire(ExpiryObservation),
+    /// Restarts the retention and the timeout of an idle session whose resume has to wait, or has failed.
+    /// It needs rules version 6.
+    #[tag(24)]
+    PostponeExpiry(SessionId),
 }
 
 impl SessionCommand {
@@ -149,9 +153,8 @@ impl SessionCommand {
                 transaction.create_session(request, lookup_index)
             }
             Self::Resume(id, options, fence) => transaction.resume(&id, options, fence),
-            Self::Evict(id, epoch) | Self::ForceDrainEviction(id, epoch) => {
-                transaction.evict(&id, epoch)
-            }
+            Self::Evict(id, epoch) => transaction.evict(&id, epoch, true),
+            Self::ForceDrainEviction(id, epoch) => transaction.evict(&id, epoch, false),
             Self::Checkpoint(id, epoch) => transaction.checkpoint(&id, epoch),
             Self::UpdateIdleTimeout { session, generation, timeout } => {
                 transaction.set_idle_timeout(&session, Some(generation), timeout)
@@ -170,6 +173,7 @@ impl SessionCommand {
             }
             Self::StartRetention(observation) => transaction.start_retention(observation),
             Self::Expire(observation) => transaction.expire_session(observation),
+            Self::PostponeExpiry(id) => transaction.postpone_expiry(&id),
             Self::Delete(id, epoch) => transaction.delete(&id, epoch),
             Self::ApproveCollection { session, epoch, saved } => {
                 transaction.state.approve_collection(&session, epoch, saved)

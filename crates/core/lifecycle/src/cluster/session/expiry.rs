@@ -3,19 +3,24 @@
 use std::time::Duration;
 
 use sandplane_encoding::Numbered;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use super::timeout::TimeoutStage;
 use crate::cluster::transaction::Transaction;
 use crate::timeouts::MAX_TIMEOUT;
 use crate::{
-    ClusterState, Epoch, Generation, Refusal, Session, SessionCommand, SessionId, SessionState,
+    ClusterState, Epoch, Generation, LogIndex, Refusal, Session, SessionCommand, SessionId,
+    SessionState,
 };
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
+/// After an outage, a longer retention ends no sooner than this. A whole one might never end.
+const MAX_RETENTION_GRACE_PERIOD: Duration = Duration::from_secs(600);
 
 /// When a session is deleted without a further request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct ExpiryPolicy {
-    /// Whether an eviction that only the idle timeout has caused ends in a delete.
+    /// Whether its idle timeout ends in a delete.
     #[tag(1)]
     pub deletes_on_timeout: bool,
     /// How long it may stay idle.
@@ -30,12 +35,37 @@ pub(crate) struct SessionExpiry {
     policy: ExpiryPolicy,
     #[tag(2)]
     generation: Generation,
-    /// The epoch at which an idle eviction has ended under `deletes_on_timeout`.
+    /// Before rules version 6, the epoch at which an idle or early eviction has ended under
+    /// `deletes_on_timeout`.
     #[tag(3)]
-    timeout_epoch: Option<Epoch>,
+    pub(super) legacy_timeout_epoch: Option<Epoch>,
     /// When a leader first found it idle at this epoch, in milliseconds since 1970.
     #[tag(4)]
     retention_start: Option<(Epoch, i64)>,
+    #[tag(5)]
+    pub(super) timeout_stage: TimeoutStage,
+    /// From rules version 6 on, the latest entry that has restarted the timeout or the retention.
+    #[tag(6)]
+    pub(super) restart_index: LogIndex,
+}
+
+impl SessionExpiry {
+    pub(crate) fn has_policy(&self) -> bool {
+        self.policy != ExpiryPolicy::default()
+    }
+}
+
+/// What a leader knows besides the state.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpiryClock {
+    /// The time that a majority of the replicas has reached, in milliseconds since 1970.
+    pub earliest_unix_millis: i64,
+    /// The time that a majority of them has not passed.
+    pub latest_unix_millis: i64,
+    /// How long the cluster has served clients without an outage.
+    pub available_duration: Duration,
+    /// The cluster's idle timeout.
+    pub default_idle_timeout: Duration,
 }
 
 /// What a leader has seen of an idle session. It is void after a resume or a change of the policy.
@@ -53,6 +83,12 @@ pub struct ExpiryObservation {
     /// The replicas' time, in milliseconds since 1970.
     #[tag(4)]
     pub unix_millis: i64,
+    /// The latest entry that has restarted its timeout or retention.
+    #[tag(5)]
+    pub restart_index: LogIndex,
+    /// The idle timeout that [`SessionCommand::StartRetention`] starts too, if any.
+    #[tag(6)]
+    pub idle_timeout: Option<Duration>,
 }
 
 impl ExpiryPolicy {
@@ -79,8 +115,14 @@ impl Session {
         self.extension().expiry.generation
     }
 
+    /// Returns whether the entries after `archived_index` may decide whether its timeout deletes it.
+    pub fn may_delete_on_timeout(&self, archived_index: LogIndex) -> bool {
+        self.expiry_policy().deletes_on_timeout
+            || self.extension().expiry.restart_index > archived_index
+    }
+
     /// One whose latest VM may still exist, or has lost writes, is kept for its client to decide.
-    fn can_expire(&self) -> bool {
+    pub(super) fn can_expire(&self) -> bool {
         self.expiry_policy() != ExpiryPolicy::default()
             && self.state() == SessionState::Idle
             && !self.is_rollback_required()
@@ -92,59 +134,110 @@ impl Session {
         let SessionExpiry { policy, retention_start, .. } = &self.extension().expiry;
         let (_, start) =
             retention_start.filter(|&(epoch, _)| epoch == self.epoch && self.can_expire())?;
-        Some(start.saturating_add(policy.retention?.as_millis() as i64))
+        Some(add_duration(start, policy.retention?))
+    }
+
+    fn get_timeout_end(&self) -> Option<i64> {
+        let TimeoutStage::Counting(end) = self.get_timeout_stage() else { return None };
+        self.can_expire().then_some(end)
+    }
+
+    /// Returns the earlier end of its retention and of a timeout that a leader counts.
+    pub fn get_expiry_time(&self) -> Option<i64> {
+        self.get_retention_end().into_iter().chain(self.get_timeout_end()).min()
+    }
+
+    fn has_elapsed_timeout(&self) -> bool {
+        self.get_timeout_stage() == TimeoutStage::Elapsed && self.can_expire()
     }
 
     fn get_deletion_time(&self) -> Option<i64> {
-        let has_timed_out = self.extension().expiry.timeout_epoch == Some(self.epoch);
-        if has_timed_out && self.can_expire() { Some(i64::MIN) } else { self.get_retention_end() }
+        let has_legacy_timeout =
+            self.extension().expiry.legacy_timeout_epoch == Some(self.epoch) && self.can_expire();
+        let has_timed_out = has_legacy_timeout || self.has_elapsed_timeout();
+        if has_timed_out { Some(i64::MIN) } else { self.get_expiry_time() }
     }
 
-    /// Returns the time from which a leader has a command for it, with its id.
+    /// Returns whether a leader has yet to start its retention or its timeout.
+    fn awaits_expiry_start(&self) -> bool {
+        let lacks_retention_start =
+            self.expiry_policy().retention.is_some() && self.get_retention_end().is_none();
+        (lacks_retention_start || self.get_timeout_stage() == TimeoutStage::Armed)
+            && self.can_expire()
+            && self.get_deletion_time() != Some(i64::MIN)
+    }
+
+    /// Returns the time from which a leader may have a command for it, with its id. A timeout from before
+    /// rules version 6 is no evidence, so it has none.
     pub(crate) fn get_expiry_key(&self) -> Option<(i64, SessionId)> {
-        let has_retention = self.expiry_policy().retention.is_some() && self.can_expire();
-        let time = self.get_deletion_time().or(has_retention.then_some(i64::MIN))?;
-        Some((time, self.id.clone()))
+        let is_due = self.awaits_expiry_start() || self.has_elapsed_timeout();
+        Some((if is_due { i64::MIN } else { self.get_expiry_time()? }, self.id.clone()))
     }
 
-    /// Retires the VM, whose final snapshot is recorded.
-    pub(super) fn complete_eviction(&mut self) {
-        let eviction = self.activated.as_ref().and_then(|vm| vm.eviction);
-        self.retire_activated_vm();
-        if eviction == Some(super::Eviction::Idle) && self.expiry_policy().deletes_on_timeout {
-            self.extension_mut().expiry.timeout_epoch = Some(self.epoch);
+    fn create_expiry_command(&self, clock: &ExpiryClock) -> Option<SessionCommand> {
+        let observation = ExpiryObservation {
+            session: self.id.clone(),
+            epoch: self.epoch,
+            generation: self.expiry_generation(),
+            unix_millis: clock.earliest_unix_millis,
+            restart_index: self.extension().expiry.restart_index,
+            idle_timeout: None,
+        };
+        let timeout = self.idle_timeout.unwrap_or(clock.default_idle_timeout);
+        if self.awaits_expiry_start() {
+            return Some(SessionCommand::StartRetention(ExpiryObservation {
+                unix_millis: clock.latest_unix_millis,
+                idle_timeout: self.has_deleting_timeout().then_some(timeout),
+                ..observation
+            }));
         }
+        // No client can resume the session during an outage.
+        let has_ended = |end: Option<i64>, min_available_duration| {
+            end.is_some_and(|end| end <= clock.earliest_unix_millis)
+                && (clock.available_duration >= min_available_duration
+                    || is_bug_planted("r42_outage_counts_as_idle"))
+        };
+        let retention = self.expiry_policy().retention.unwrap_or_default();
+        let is_due = self.has_elapsed_timeout()
+            || has_ended(self.get_timeout_end(), timeout)
+            || has_ended(self.get_retention_end(), retention.min(MAX_RETENTION_GRACE_PERIOD));
+        is_due.then_some(SessionCommand::Expire(observation))
+    }
+
+    /// Removes its policy, and voids the updates that expect a generation below `min_generation`.
+    pub(crate) fn reset_expiry(&mut self, min_generation: Generation) {
+        let generation = self.expiry_generation().next().max(min_generation);
+        self.extension_mut().expiry = SessionExpiry { generation, ..SessionExpiry::default() };
     }
 }
 
+fn add_duration(unix_millis: i64, duration: Duration) -> i64 {
+    unix_millis.saturating_add(duration.as_millis().try_into().unwrap_or(i64::MAX))
+}
+
 impl ClusterState {
-    /// Returns the earliest time for which [`Self::list_expiry_commands`] returns a command.
+    /// Returns whether no recovery can have brought back an expiry that a client had cancelled.
+    pub fn has_current_expiry_policies(&self) -> bool {
+        self.has_whole_history() || (self.has_version6_rules() && !self.is_log_lost())
+    }
+
+    /// Returns the earliest time for which [`Self::list_expiry_commands`] may return a command.
     pub fn get_next_expiry_time(&self) -> Option<i64> {
         self.expiring_sessions.get_min().map(|(time, _)| *time)
     }
 
-    /// Returns the commands that are due at `unix_millis`.
-    pub fn list_expiry_commands(&self, unix_millis: i64) -> impl Iterator<Item = SessionCommand> {
-        let due_keys =
-            self.expiring_sessions.iter().take_while(move |(time, _)| *time <= unix_millis);
-        due_keys.filter_map(|(_, id)| self.get_session(id)).map(move |session| {
-            let observation = ExpiryObservation {
-                session: session.id.clone(),
-                epoch: session.epoch,
-                generation: session.expiry_generation(),
-                unix_millis,
-            };
-            match session.get_deletion_time() {
-                Some(_) => SessionCommand::Expire(observation),
-                None => SessionCommand::StartRetention(observation),
-            }
-        })
+    /// Returns the commands that are due by `clock`.
+    pub fn list_expiry_commands(&self, clock: ExpiryClock) -> impl Iterator<Item = SessionCommand> {
+        let keys = self.expiring_sessions.iter();
+        let due_keys = keys.take_while(move |(time, _)| *time <= clock.earliest_unix_millis);
+        due_keys.filter_map(move |(_, id)| self.get_session(id)?.create_expiry_command(&clock))
     }
 
     fn check_expiry(&self, observation: &ExpiryObservation) -> Result<Option<i64>, Refusal> {
         let session = self.require_session(&observation.session)?;
-        let is_current = (session.epoch, session.expiry_generation())
-            == (observation.epoch, observation.generation);
+        let SessionExpiry { generation, restart_index, .. } = session.extension().expiry;
+        let is_current = (session.epoch, generation, restart_index)
+            == (observation.epoch, observation.generation, observation.restart_index);
         if !is_current || !session.can_expire() || self.is_log_lost() {
             return Err(Refusal::StaleObservation);
         }
@@ -153,7 +246,7 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
-    /// The retention of an idle session starts again.
+    /// The timeout and the retention of an idle session start again.
     pub(super) fn update_expiry_policy(
         &mut self,
         id: &SessionId,
@@ -161,20 +254,39 @@ impl Transaction<'_> {
         policy: ExpiryPolicy,
     ) -> Result<(), Refusal> {
         policy.validate()?;
-        self.update_session(id, |_, session| {
+        self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             let current = session.expiry_generation();
             if current == expected {
                 let expiry = &mut session.extension_mut().expiry;
-                let timeout_epoch = expiry.timeout_epoch.filter(|_| policy.deletes_on_timeout);
-                *expiry = SessionExpiry {
-                    policy,
-                    generation: current.next(),
-                    timeout_epoch,
-                    retention_start: None,
-                };
+                (expiry.policy, expiry.generation) = (policy, current.next());
+                if !policy.deletes_on_timeout {
+                    (expiry.legacy_timeout_epoch, expiry.timeout_stage) = (None, TimeoutStage::Off);
+                }
+                transaction.arm_timeout(session);
+                transaction.restart_expiry(session);
             } else if !current.follows(expected) || session.expiry_policy() != policy {
                 return Err(Refusal::StaleGeneration { expected, current });
+            }
+            Ok(())
+        })
+    }
+
+    /// Like [`Self::restart_timeout`], and restarts the retention too.
+    pub(super) fn restart_expiry(&self, session: &mut Session) {
+        self.restart_timeout(session);
+        let expiry = &mut session.extension_mut().expiry;
+        expiry.retention_start = None;
+        if self.state.has_version6_rules() {
+            expiry.restart_index = self.index();
+        }
+    }
+
+    pub(super) fn postpone_expiry(&mut self, id: &SessionId) -> Result<(), Refusal> {
+        self.update_session(id, |transaction, session| {
+            if session.can_expire() {
+                record_coverage("expiry_postponed");
+                transaction.restart_expiry(session);
             }
             Ok(())
         })
@@ -184,12 +296,21 @@ impl Transaction<'_> {
         &mut self,
         observation: ExpiryObservation,
     ) -> Result<(), Refusal> {
-        if self.state.check_expiry(&observation)?.is_some() {
+        if self.state.check_expiry(&observation)?.is_some() && !self.state.has_version6_rules() {
             return Ok(());
         }
-        self.update_session(&observation.session, |_, session| {
-            session.extension_mut().expiry.retention_start =
-                Some((observation.epoch, observation.unix_millis));
+        let ExpiryObservation { session: id, epoch, unix_millis, idle_timeout, .. } = observation;
+        self.update_session(&id, |_, session| {
+            if session.get_retention_end().is_none() {
+                session.extension_mut().expiry.retention_start = Some((epoch, unix_millis));
+            }
+            if let (TimeoutStage::Armed, Some(timeout)) =
+                (session.get_timeout_stage(), idle_timeout)
+            {
+                record_coverage("idle_session_timeout_started");
+                session
+                    .set_timeout_stage(TimeoutStage::Counting(add_duration(unix_millis, timeout)));
+            }
             Ok(())
         })
     }
@@ -197,6 +318,7 @@ impl Transaction<'_> {
     pub(super) fn expire_session(&mut self, observation: ExpiryObservation) -> Result<(), Refusal> {
         match self.state.check_expiry(&observation)? {
             Some(time) if time <= observation.unix_millis => {
+                record_coverage("session_expired");
                 self.delete(&observation.session, None)
             }
             _ => Err(Refusal::StaleObservation),

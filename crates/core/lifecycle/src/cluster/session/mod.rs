@@ -27,6 +27,7 @@ pub(crate) mod resume_stage;
 pub(crate) mod retention;
 pub(crate) mod rollback_policy;
 pub(crate) mod shared_specs;
+mod timeout;
 pub(crate) mod tombstones;
 pub(crate) mod transitions;
 mod unsaved_age;
@@ -467,6 +468,7 @@ impl Session {
                 pending_checkpoint: activated.and_then(|vm| vm.pending_checkpoint),
                 network: self.network().clone(),
                 idle_timeout: self.idle_timeout,
+                deletes_on_timeout: activated.is_some() && self.has_deleting_timeout(),
                 early_idle_time: activated.and_then(|_| self.get_early_idle_time()),
                 max_unsaved_age: self.max_unsaved_age(),
                 idle_timeout_version: self.extension().idle_timeout_version,

@@ -54,8 +54,22 @@ impl Serialize for EncodedBytes {
 impl<'de> Deserialize<'de> for EncodedBytes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
-        decode::<(bool, EncodedFields)>(bytes).map_err(de::Error::custom)?;
+        let (_, fields) = decode::<(bool, EncodedFields)>(bytes).map_err(de::Error::custom)?;
+        // Release 0cb8704b took an idle session with an expiry for unindexed.
+        if fields.extension.is_some_and(|extension| extension.expiry.has_policy()) {
+            return Ok(Self([&[0], &bytes[1..]].concat().into()));
+        }
         Ok(Self(bytes.into()))
+    }
+}
+
+impl EncodedBytes {
+    pub(crate) fn is_unindexed(&self) -> bool {
+        self.0.first() == Some(&1)
+    }
+
+    pub(crate) fn decode_session(self, id: &SessionId, spec: Arc<SessionSpec>) -> Session {
+        Arc::unwrap_or_clone(Record::Encoded(spec, self).decode(id))
     }
 }
 
@@ -153,7 +167,7 @@ impl Record {
 
     fn to_stored(&self, id: &SessionId) -> StoredRecord {
         match self {
-            Self::Encoded(spec, bytes) if bytes.0.first() == Some(&1) => {
+            Self::Encoded(spec, bytes) if bytes.is_unindexed() => {
                 StoredRecord::Unindexed(id.clone(), spec.clone(), bytes.clone())
             }
             _ => StoredRecord::Decoded(self.decode(id)),

@@ -195,7 +195,7 @@ impl Transaction<'_> {
         match event {
             VmEvent::Serving => vm.confirmed_epoch = session.epoch,
             VmEvent::Idle { resume_index } if resume_index == vm.resume_index => {
-                session.start_eviction(Eviction::Idle);
+                self.start_idle_eviction(session, &reporter.host);
             }
             VmEvent::Unsavable => self.record_unsavable_vm(session),
             VmEvent::Exiting => session.start_eviction(Eviction::Exit),
@@ -348,7 +348,7 @@ impl Transaction<'_> {
         if let Some(saved) = session.saved.as_mut().filter(|_| is_repeated) {
             Arc::make_mut(saved).covered_index = covered_index;
             if is_final {
-                session.complete_eviction();
+                self.complete_eviction(session, stored.purpose != SnapshotPurpose::Exit);
             }
             return;
         }
@@ -367,7 +367,7 @@ impl Transaction<'_> {
             session.request_verification(self.index());
         }
         if is_final {
-            session.complete_eviction();
+            self.complete_eviction(session, stored.purpose != SnapshotPurpose::Exit);
         }
     }
 }

@@ -85,6 +85,13 @@ impl Session {
         }
     }
 
+    /// Selects the manual policy, and voids the updates that expect a generation below `min_generation`.
+    pub(crate) fn reset_rollback_policy(&mut self, min_generation: Generation) {
+        let fields = &mut self.extension_mut().rollback;
+        fields.is_automatic = false;
+        fields.generation = fields.generation.next().max(min_generation);
+    }
+
     /// Returns whether a rollback has no snapshot to start from, and its policy lets it use the template.
     pub(super) fn may_restart_from_template(&self) -> bool {
         self.saved.is_none() && self.has_automatic_rollback()

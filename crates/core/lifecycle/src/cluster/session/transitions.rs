@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 
+use super::timeout::TimeoutStage;
 use super::{Contact, Eviction};
 use crate::cluster::catalog::snapshots::derive_spec;
 use crate::cluster::transaction::Transaction;
@@ -63,6 +64,9 @@ impl Transaction<'_> {
                 if self.state.rules_version >= RulesVersion::Version4 {
                     failed.reset_idle_timeout();
                 }
+                if self.state.has_version6_rules() {
+                    failed.reset_updated_settings();
+                }
                 Session { spec, ..failed }
             }
             None => Session::new(
@@ -78,10 +82,18 @@ impl Transaction<'_> {
         session
     }
 
-    pub(crate) fn evict(&mut self, id: &SessionId, epoch: Epoch) -> Result<(), Refusal> {
+    pub(crate) fn evict(
+        &mut self,
+        id: &SessionId,
+        epoch: Epoch,
+        cancels_timeout: bool,
+    ) -> Result<(), Refusal> {
         self.update_session(id, |_, session| {
             if has_leased_vm(session, epoch)? {
                 session.start_eviction(Eviction::Forced);
+            }
+            if cancels_timeout && !is_bug_planted("r42_evict_keeps_timeout") {
+                session.set_timeout_stage(TimeoutStage::Off);
             }
             Ok(())
         })
@@ -99,6 +111,8 @@ impl Transaction<'_> {
             } else if let Some(saved) = &mut session.saved {
                 Arc::make_mut(saved).covered_index = transaction.index();
             }
+            // A fork or a named snapshot may follow.
+            transaction.restart_timeout(session);
             Ok(())
         })
     }
@@ -129,6 +143,9 @@ impl Transaction<'_> {
             // Voids an idle report that was made under the previous timeout.
             if let Some(vm) = &mut session.activated {
                 vm.resume_index = transaction.index();
+            }
+            if !is_bug_planted("r42_timeout_survives_change") {
+                transaction.restart_timeout(session);
             }
             Ok(())
         })
@@ -188,6 +205,21 @@ impl ClusterState {
 }
 
 impl Session {
+    /// Removes the expiry of a failed create, and voids the duplicates of its settings' updates.
+    fn reset_updated_settings(&mut self) {
+        let unset = Generation::default();
+        if self.expiry_generation() != unset && !is_bug_planted("r42_failed_create_keeps_expiry") {
+            self.reset_expiry(unset);
+        }
+        if self.max_unsaved_age_generation() != unset {
+            self.extension_mut().max_unsaved_age_generation =
+                self.max_unsaved_age_generation().next();
+        }
+        if self.rollback_policy_generation() != unset {
+            self.reset_rollback_policy(unset);
+        }
+    }
+
     /// Selects the cluster's idle timeout, and voids the duplicates of earlier updates.
     fn reset_idle_timeout(&mut self) {
         if self.idle_timeout.take().is_some() {
