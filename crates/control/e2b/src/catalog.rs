@@ -112,17 +112,27 @@ pub(crate) async fn list_snapshots(
 }
 
 /// Deletes the snapshot of that name, or else all tags of the template, or the one that is named.
+/// Refuses a name that has both, because the repeat after a lost reply would delete the second.
 pub(crate) async fn delete_template(
     Extension(adapter): Extension<Arc<Adapter>>,
     Path(text): Path<String>,
 ) -> Result<StatusCode, E2bError> {
     let name = parse_name(&text)?;
-    if let Some(snapshot) = to_snapshot_name(&name)
-        && ignore_not_found(adapter.client.delete_snapshot(&snapshot).await)?.is_some()
-    {
+    let tag = text.contains(':').then_some(&name.tag);
+    let Some(snapshot) = adapter.find_snapshot(&name).await? else {
+        adapter.client.delete_template(&name.name, tag).await?;
         return Ok(StatusCode::NO_CONTENT);
+    };
+    let builds = adapter.client.list_templates().await?;
+    let mut tags = builds.iter().filter(|it| it.name == name.name).flat_map(|it| &it.tags);
+    if tags.any(|other| tag.is_none_or(|tag| tag == other)) {
+        let message = format!(
+            "{text} names both a snapshot and a template; delete one with `sandplane snapshot \
+             delete` or `sandplane template delete`"
+        );
+        return Err(ErrorCode::AlreadyExists.with_message(message).into());
     }
-    adapter.client.delete_template(&name.name, text.contains(':').then_some(&name.tag)).await?;
+    adapter.client.delete_snapshot(&snapshot.name).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

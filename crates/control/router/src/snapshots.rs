@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use futures::future::{join_all, try_join_all};
 use http::{HeaderMap, Method, StatusCode};
 use sandplane_lifecycle::{CellNumber, LogIndex, SessionId, SnapshotName};
 use sandplane_protocol::api::{CreateSnapshot, DeleteSnapshot, NameFence, Snapshot};
-use sandplane_protocol::json::{Checked, parse_json};
+use sandplane_protocol::json::{Checked, DeleteQuery, parse_json};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
 
@@ -175,8 +175,8 @@ pub(crate) async fn create_snapshot(
 pub(crate) async fn delete_snapshot(
     State(region): State<Arc<Region>>,
     Checked(Path(name)): Checked<Path<SnapshotName>>,
-    Checked(Query(query)): Checked<Query<DeleteSnapshot>>,
     headers: HeaderMap,
+    DeleteQuery(query): DeleteQuery<DeleteSnapshot>,
 ) -> Result<Response, ApiError> {
     let create_request = |number| {
         let generation = query.generation.map(|generation| convert_generation(number, generation));

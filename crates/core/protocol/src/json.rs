@@ -1,11 +1,13 @@
 //! Reading bounded bodies, with errors that name the cause.
 
-use axum::extract::{FromRequest, FromRequestParts};
+use axum::extract::{FromRequest, FromRequestParts, Query};
 use bytes::Bytes;
 use http::request::Parts;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use sandplane_runtime::{Body, Request};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
 
 use crate::{ApiError, ErrorCode};
 
@@ -41,6 +43,30 @@ pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
         serde_path_to_error::deserialize(&mut deserializer).map_err(|error| invalid(&error))?;
     deserializer.end().map_err(|error| invalid(&error))?;
     Ok(value)
+}
+
+/// Extracts the query of a delete. Refuses a body with another condition than the query's, because
+/// the other commands take theirs from the body, and a delete without one is not fenced.
+pub struct DeleteQuery<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Serialize + Send> FromRequest<S> for DeleteQuery<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let (mut head, body) = request.into_parts();
+        let Checked(Query(query)) =
+            Checked::<Query<T>>::from_request_parts(&mut head, state).await?;
+        let body: Option<T> = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+        let (body_value, query_value) = (serde_json::json!(body), serde_json::json!(query));
+        for (name, value) in body_value.as_object().into_iter().flat_map(Map::iter) {
+            if *value != Value::Null && *value != query_value[name] {
+                return Err(ErrorCode::InvalidRequest.with_message(format_args!(
+                    "the body has {name} {value}, but a delete takes it from the query; send ?{name}={value}"
+                )));
+            }
+        }
+        Ok(Self(query))
+    }
 }
 
 /// Extracts a JSON body with [`parse_json`], whatever its `Content-Type`. Refuses a query, which

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use futures::{StreamExt, stream};
 use http::StatusCode;
 use sandplane_protocol::ApiError;
@@ -14,8 +14,7 @@ use sandplane_protocol::api::{
     Batch, BatchItem, BatchResults, CreateSession, DeleteItem, DeleteSession, EvictItem,
     ExpectedEpoch, ItemResult, Session,
 };
-use sandplane_protocol::json::{Checked, JsonBody};
-use sandplane_runtime::Body;
+use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 
 use super::admission::run_batch_item;
 use super::scope::qualify_name;
@@ -66,7 +65,7 @@ pub(super) async fn delete_sessions(
 ) -> Result<Json<BatchResults>, ApiError> {
     run_batch(&node, batch, |state, DeleteItem { id, epoch }| async move {
         let (id, query) = (Checked(Path(qualify_name(&id)?)), DeleteSession { epoch });
-        Ok((delete_session(state, id, Checked(Query(query)), Body::empty()).await?, None))
+        Ok((delete_session(state, id, DeleteQuery(query)).await?, None))
     })
     .await
 }

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, Query, RawQuery, State};
+use axum::extract::{Path, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
     DeadReason, Generation, NewSession, Outcome, Refusal, Session, SessionCommand, SessionId,
     SessionSpec, SessionState, SnapshotId,
 };
-use sandplane_protocol::json::{Checked, JsonBody, MAX_JSON_BYTES, parse_json, read_body};
+use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
-use sandplane_runtime::Body;
 use sandplane_snapshot::check_listable_name;
 use serde::de::DeserializeOwned;
 
@@ -337,16 +336,8 @@ pub(super) async fn update_setting(
 pub(super) async fn delete_session(
     State(node): State<Arc<Node>>,
     Checked(Path(id)): Checked<Path<SessionId>>,
-    Checked(Query(query)): Checked<Query<api::DeleteSession>>,
-    body: Body,
+    DeleteQuery(query): DeleteQuery<api::DeleteSession>,
 ) -> Result<StatusCode, ApiError> {
-    // The other commands take their epoch from the body, and a delete without one is not fenced.
-    let body: Option<api::DeleteSession> = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
-    if let Some(epoch) = body.and_then(|it| it.epoch).filter(|&it| Some(it) != query.epoch) {
-        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
-            "the body has epoch {epoch}, but a delete takes it from the query; send ?epoch={epoch}"
-        )));
-    }
     check_restored_store(&node, &id).await?;
     let command = SessionCommand::Delete(id.clone(), query.epoch).into();
     let outcome = node

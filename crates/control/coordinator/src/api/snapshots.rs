@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, RawQuery, State};
+use axum::extract::{Path, RawQuery, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
     CallId, CatalogCommand, LogIndex, NamedSnapshot, Refusal, ScopedName, SessionId, SnapshotName,
     TenantName,
 };
-use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::checkpoint::{save_for_entry, to_entry_error};
@@ -129,7 +129,7 @@ pub(super) async fn list_snapshots(
 pub(super) async fn delete_snapshot(
     State(node): State<Arc<Node>>,
     Checked(Path(name)): Checked<Path<SnapshotName>>,
-    Checked(Query(query)): Checked<Query<api::DeleteSnapshot>>,
+    DeleteQuery(query): DeleteQuery<api::DeleteSnapshot>,
 ) -> Result<StatusCode, ApiError> {
     let current = (read_recovered_state(&node).await?)
         .require_snapshot(&name)

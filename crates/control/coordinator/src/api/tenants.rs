@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use http::StatusCode;
 use sandplane_lifecycle::{ApiKey, ClusterState, KeyHash, TenantCommand, TenantName};
-use sandplane_protocol::json::{Checked, JsonBody};
+use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::conversions::to_api_error;
@@ -95,7 +95,7 @@ pub(super) async fn set_tenant(
 pub(super) async fn delete_tenant(
     State(node): State<Arc<Node>>,
     Checked(Path(name)): Checked<Path<TenantName>>,
-    Checked(Query(query)): Checked<Query<api::DeleteTenant>>,
+    DeleteQuery(query): DeleteQuery<api::DeleteTenant>,
 ) -> Result<StatusCode, ApiError> {
     let current = read_recovered_state(&node).await?.require_tenant(&name).unwrap_or_default();
     commit(&node, TenantCommand::Delete(name, query.generation.unwrap_or(current.generation)))
