@@ -1,4 +1,4 @@
-"""The steps of CHANGELOG.md, "Upgrading", on a cluster that runs an installed released binary."""
+"""The steps of CHANGELOG.md, "Upgrading from e5be025f", on a cluster that runs a released binary."""
 
 import shutil
 import signal

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sandplane_consensus::{Backup, FormatError, StateMachine};
+use sandplane_consensus::{Backup, ChecksumVerifier, FormatError, StateMachine};
 use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_runtime::{CpuWork, StoreError};
 use serde::{Deserialize, Serialize};
@@ -72,16 +72,32 @@ impl Archive {
         }
     }
 
+    async fn read_part(&self, base: Base, part_index: u32) -> Result<Vec<u8>, ArchiveError> {
+        let key = self.keys.format_part_key(&base, part_index);
+        match self.send_with_retries(|| self.store.get(&key, None).err_into()).await {
+            Err(ArchiveError::Store(StoreError::NotFound)) => Err(ArchiveError::Missing { key }),
+            result => result.map(Vec::from),
+        }
+    }
+
+    /// Verifies the checksum of `base`, with one part in memory at a time.
+    pub(crate) async fn verify_base(&self, base: Base) -> Result<(), ArchiveError> {
+        let mut verifier = ChecksumVerifier::default();
+        for part_index in 0..base.part_count {
+            let part = self.read_part(base, part_index).await?;
+            let work = CpuWork::Serialize(part.len() as u64);
+            let add_part = move || {
+                verifier.add_part(&part);
+                verifier
+            };
+            verifier = self.runtime.compute(work, add_part).await;
+        }
+        let key = self.keys.format_part_key(&base, 0);
+        verifier.verify().map_err(|cause| ArchiveError::Damaged { key, cause })
+    }
+
     pub(crate) async fn read_base<M: StateMachine>(&self, base: Base) -> Result<M, ArchiveError> {
-        let read_part = |part_index| async move {
-            let key = self.keys.format_part_key(&base, part_index);
-            match self.send_with_retries(|| self.store.get(&key, None).err_into()).await {
-                Err(ArchiveError::Store(StoreError::NotFound)) => {
-                    Err(ArchiveError::Missing { key })
-                }
-                result => result.map(Vec::from),
-            }
-        };
+        let read_part = |part_index| self.read_part(base, part_index);
         let read_state = || async move {
             let parts = stream::iter(0..base.part_count).map(read_part);
             let bytes = parts.buffered(MAX_CONCURRENT_PART_READS).try_concat().await?;

@@ -126,16 +126,36 @@ impl Archive {
         Ok(())
     }
 
+    /// Reads every object that a replay from the newest base of `end` needs, and keeps none.
+    pub async fn verify(&self, end: &ArchiveEnd) -> Result<(), ArchiveError> {
+        let Some(base) = end.get_newest_base() else { return Ok(()) };
+        self.visit_chain(base.first_sequence, end, drop).await?;
+        self.send_with_retries(|| self.verify_base(base)).await
+    }
+
     /// Returns the segments from `first_sequence` on whose hashes lead to `end`, in ascending order.
     async fn read_chain(
         &self,
         first_sequence: u64,
         end: &ArchiveEnd,
     ) -> Result<Vec<StoredSegment>, ArchiveError> {
+        let mut segments = Vec::new();
+        self.visit_chain(first_sequence, end, |segment| segments.push(segment)).await?;
+        segments.reverse();
+        Ok(segments)
+    }
+
+    /// Calls `visit` with the segments of [`Self::read_chain`], in descending order.
+    async fn visit_chain(
+        &self,
+        first_sequence: u64,
+        end: &ArchiveEnd,
+        mut visit: impl FnMut(StoredSegment),
+    ) -> Result<(), ArchiveError> {
         let sequences = stream::iter((first_sequence..=end.position.sequence).rev());
         let reads = sequences.map(|sequence| self.read_required_segment(sequence));
         let mut reads = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
-        let (mut segments, mut expected_hash) = (Vec::new(), Some(end.hash));
+        let mut expected_hash = Some(end.hash);
         while let Some(segment) = reads.next().await {
             let mut segment = segment?;
             if Some(segment.0.hash) != expected_hash {
@@ -148,10 +168,9 @@ impl Archive {
                 segment = copy.ok_or(ArchiveError::BrokenChain { sequence: sequence + 1 })?;
             }
             expected_hash = segment.0.header.previous_hash;
-            segments.push(segment);
+            visit(segment);
         }
-        segments.reverse();
-        Ok(segments)
+        Ok(())
     }
 
     async fn apply_segment<M: StateMachine>(

@@ -83,6 +83,28 @@ impl Format {
     }
 }
 
+/// Verifies the checksum of an encoding from its consecutive parts, without keeping them.
+#[derive(Default)]
+pub struct ChecksumVerifier {
+    hasher: blake3::Hasher,
+    /// The last bytes, which are the checksum unless another part follows.
+    tail: Vec<u8>,
+}
+
+impl ChecksumVerifier {
+    /// Adds the next part.
+    pub fn add_part(&mut self, part: &[u8]) {
+        self.tail.extend_from_slice(part);
+        let hashed_length = self.tail.len().saturating_sub(blake3::OUT_LEN);
+        self.hasher.update(self.tail.drain(..hashed_length).as_slice());
+    }
+
+    /// Fails unless the parts end with the hash of all earlier bytes.
+    pub fn verify(&self) -> Result<(), FormatError> {
+        (self.hasher.finalize() == self.tail[..]).then_some(()).ok_or(FormatError::ChecksumMismatch)
+    }
+}
+
 /// About [`BLOCK_BYTES`] of an encoding.
 pub(crate) struct Block {
     pub(crate) offset: u64,

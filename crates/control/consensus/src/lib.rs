@@ -39,7 +39,7 @@ mod types;
 pub use config::{ReplicaConfig, Tuning};
 pub use error::{FormatError, ReplicaError, StartError};
 pub use executor::Watched;
-pub use image::{Backup, Format};
+pub use image::{Backup, ChecksumVerifier, Format};
 pub use log::{CommandId, CommittedCommand};
 pub use machine::{Applied, OnApply, StateMachine};
 pub use proposals::MAX_COMMAND_BYTES;

@@ -136,6 +136,11 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r7_removal_skips_fence", "testing/sim/tests/recovery/removals.rs"),
     expect_test("r15_move_keeps_store_id", MOVES_TEST),
     expect_test("r29_writer_reads_each_segment", "testing/sim/tests/recovery/archive.rs"),
+    expect_test("r29_archive_is_not_scrubbed", "testing/sim/tests/recovery/outdated_archive.rs"),
+    expect_test(
+        "r29_backup_omits_archive_position",
+        "testing/sim/tests/recovery/outdated_archive.rs",
+    ),
     expect_test("r29_recovery_ignores_tail_vm", "testing/sim/tests/recovery/replay.rs"),
     expect_test("r29_recovery_skips_fence", RESTORE_TEST),
     expect_test("r29_trimmed_key_counts_as_archived", RESTORE_TEST),

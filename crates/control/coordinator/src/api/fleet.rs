@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -10,20 +11,27 @@ use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use http::header::CONTENT_TYPE;
-use sandplane_lifecycle::{Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey};
+use sandplane_lifecycle::{
+    ArchiveCommand, Assignment, ClusterState, Host, HostId, Intent, LogIndex, VmKey,
+};
 use sandplane_protocol::json::Checked;
 use sandplane_protocol::node::{ListVms, VerifyHost};
 use sandplane_protocol::rpc::RpcError;
 use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_testpoint::is_bug_planted;
 
 use super::conversions::to_api_error;
 use super::wait::HOST_TIMEOUT;
+use crate::controllers::archive::exchange::query_peers;
 use crate::controllers::recovery::host_stores::run_host_challenge;
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::get_cluster_id;
 use crate::hosts::get_identity;
 use crate::hosts::verification::verify_from_any_replica;
 use crate::node::Node;
+
+const ARCHIVE_POSITION_TIMEOUT: Duration = Duration::from_secs(5);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Export the coordinators' state, with every command that was acknowledged before the call.
 #[utoipa::path(
@@ -37,9 +45,27 @@ pub(super) async fn export_backup(
     State(node): State<Arc<Node>>,
 ) -> Result<impl IntoResponse, ApiError> {
     get_cluster_id(&read_recovered_state(&node).await?)?;
+    // A backup is most useful during a failure, so it needs neither the store nor a commit.
+    let recording = node.runtime.timeout(ARCHIVE_POSITION_TIMEOUT, record_archive_position(&node));
+    if !matches!(recording.await, Ok(Ok(()))) {
+        tracing::warn!("the backup may lack the archive's latest position");
+    }
     // The head precedes the encoding, so a client has no reason to ask a second replica.
     let blocks = node.replica.export_backup().await?.map(Ok::<_, Infallible>);
     Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(blocks)))
+}
+
+/// Commits how far the log is archived, so that a recovery from this state refuses a bucket that ends earlier.
+async fn record_archive_position(node: &Node) -> Result<(), ApiError> {
+    // Another replica may have confirmed a request with a position that it has not announced yet.
+    node.runtime.timeout(PEER_TIMEOUT, query_peers(node)).await.ok();
+    let archived_index = node.archive.get_index();
+    if archived_index > node.read(ClusterState::get_confirmed_archive_index)
+        && !is_bug_planted("r29_backup_omits_archive_position")
+    {
+        node.propose(ArchiveCommand::ConfirmSaves(archived_index)).await?.map_err(to_api_error)?;
+    }
+    Ok(())
 }
 
 /// Test that a host answers at its URL, accepts the current token and can write to the object store.

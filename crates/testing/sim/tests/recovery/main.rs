@@ -13,6 +13,7 @@ mod former_buckets;
 mod integrity;
 mod inventories;
 mod lost_log;
+mod outdated_archive;
 mod removals;
 mod replay;
 mod rollback_policy;

@@ -1,14 +1,16 @@
 //! Replacing the archive's bases, so that a replay stays short and old commands are deleted.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
 use sandplane_archive::{ArchiveEnd, ArchiveError, Base};
 use sandplane_testpoint::record_coverage;
 
-use super::{Archiver, get_known_end};
+use super::Archiver;
 
 /// A cluster with few commands gets a base at this interval. Two of them remove a deleted session's metadata.
-const MAX_BASE_AGE: Duration = Duration::from_secs(15 * 60);
+pub(super) const MAX_BASE_AGE: Duration = Duration::from_secs(15 * 60);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Archiver<'_> {
@@ -19,11 +21,17 @@ impl Archiver<'_> {
             end.position.sequence - first_sequence >= self.cluster.config.segments_per_base
         };
         loop {
-            runtime.timeout(MAX_BASE_AGE, progress.wait_for_end(is_base_due)).await.ok();
-            let end = self
-                .get_writable_timeline()
-                .and_then(|timeline| get_known_end(self.cluster, timeline));
-            if let Some(end) = end.filter(|end| end.has_history() && self.is_writer())
+            let growth = pin!(progress.wait_for_end(is_base_due));
+            let damage = pin!(self.damaged_base.wait_until(Option::is_some));
+            runtime.timeout(MAX_BASE_AGE, select(growth, damage)).await.ok();
+            let end = self.get_writable_end().filter(|_| self.is_writer());
+            let damaged_base = self.damaged_base.get();
+            let is_damaged =
+                damaged_base.is_some() && end.and_then(|it| it.get_newest_base()) == damaged_base;
+            if !is_damaged {
+                self.damaged_base.set(None);
+            }
+            if let Some(end) = end.filter(|end| end.has_history() || is_damaged)
                 && let Err(error) = self.replace_base(&end).await
             {
                 tracing::warn!(%error, "cannot replace the base of the archived log");

@@ -60,7 +60,7 @@ pub(super) fn announce_end(cluster: &ClusterHandle, end: ArchiveEnd) {
 }
 
 /// Adopts the end of each peer, as it answers.
-pub(super) async fn query_peers(cluster: &ClusterHandle) {
+pub(crate) async fn query_peers(cluster: &ClusterHandle) {
     let mut replies = FuturesUnordered::from_iter(call_peers(cluster, None));
     while let Some(reply) = replies.next().await {
         if let Some(end) = reply {

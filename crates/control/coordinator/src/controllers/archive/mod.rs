@@ -5,6 +5,7 @@
 
 mod bases;
 pub(crate) mod exchange;
+mod scrub;
 mod segments;
 
 use std::pin::pin;
@@ -43,6 +44,8 @@ struct Archiver<'a> {
     announced_position: Mutex<Option<ArchivePosition>>,
     /// A stored base that the next segment of its timeline can name.
     pending_base: Watched<Option<(TimelineId, Base)>>,
+    /// The latest base from which the scrub could not replay the archive.
+    damaged_base: Watched<Option<Base>>,
 }
 
 /// Archives the log, and keeps `cluster.archive` current. It never returns.
@@ -60,11 +63,13 @@ pub(crate) async fn run_archiver(
         engine,
         announced_position: Mutex::default(),
         pending_base: Watched::default(),
+        damaged_base: Watched::default(),
     };
     futures::join!(
         archiver.write_segments(),
         archiver.write_bases(),
         archiver.trim_archive(),
+        archiver.scrub_archive(),
         follow_peers(cluster)
     );
 }
@@ -169,6 +174,11 @@ impl Archiver<'_> {
             if is_bound { state.get_archived_timeline() } else { None }
         })?;
         get_known_end(self.cluster, timeline).is_none_or(|end| !end.is_sealed()).then_some(timeline)
+    }
+
+    /// Returns the known end of [`Self::get_writable_timeline`].
+    fn get_writable_end(&self) -> Option<ArchiveEnd> {
+        get_known_end(self.cluster, self.get_writable_timeline()?)
     }
 
     /// Returns whether this replica leads, or has taken over and no other has written since.

@@ -1,0 +1,53 @@
+//! An archive that is damaged, or older than a backup, while the replicas still run.
+
+use std::time::Duration;
+
+use sandplane_coordinator::create_empty_backup;
+use sandplane_runtime_sim::ObjectDamage;
+
+use crate::support::{Script, assert_result};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn damaged_archive_is_replaced_within_a_minute() {
+    for directory in ["/log/", "/base/"] {
+        for damage in [ObjectDamage::InvertedByte(20), ObjectDamage::Missing] {
+            let is_replayable = async |script: &Script| {
+                let cluster = &script.cluster;
+                script.create_idle_session(1).await;
+                cluster.world().sleep(5 * SECOND).await;
+                let mut keys = cluster.store().list_keys();
+                keys.retain(|key| key.starts_with("archive/") && key.contains(directory));
+                if directory == "/log/" {
+                    keys = vec![keys.swap_remove(keys.len() - 2)];
+                }
+                for key in &keys {
+                    cluster.store().damage_object(key, damage);
+                }
+                cluster.world().sleep(65 * SECOND).await;
+                let id = cluster.read_committed_state(|state| state.id().cloned()).unwrap();
+                cluster.restore_backup(create_empty_backup(id));
+                cluster.world().sleep(20 * SECOND).await;
+                script.client.get_session(&script.id).await.is_ok()
+            };
+            assert_result(None, is_replayable, true);
+            assert_result(Some("r29_archive_is_not_scrubbed"), is_replayable, false);
+        }
+    }
+}
+
+#[test]
+fn backup_records_the_archived_position_without_a_save() {
+    let has_position = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        script.client.delete_session(&script.id, None).await.unwrap();
+        let positions = cluster.list_replicas().map(|node| cluster.get_coordinator(node));
+        let archived = positions.filter_map(|it| it?.get_archive_position()).max().unwrap();
+        script.client.export_backup().await.unwrap();
+        cluster.read_committed_state(|state| state.get_confirmed_archive_index()) >= archived.index
+    };
+    assert_result(None, has_position, true);
+    assert_result(Some("r29_backup_omits_archive_position"), has_position, false);
+}
