@@ -19,6 +19,9 @@ pub struct SnapshotId {
 }
 
 impl SnapshotId {
+    /// Precedes the id of every capture.
+    pub const OLDEST: Self = Self { vm: VmId(0), incarnation: Incarnation(0), sequence: 0 };
+
     /// The id, within a session, of the other session's snapshot from which it began. No VM has the
     /// id 0, so it precedes every capture.
     pub const INHERITED: Self = Self { vm: VmId(0), incarnation: Incarnation(0), sequence: 0 };

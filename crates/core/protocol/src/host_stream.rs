@@ -118,16 +118,16 @@ pub enum HostRequest {
     },
     /// Commits events. The assignments that reflect them precede the reply.
     /// A host that has found no marker names no store, and has completed no upload.
+    /// Without any event, it asks for a challenge of the host's store.
     #[tag(3)]
     Report(Vec<VmReport>, Option<ConfirmedStore>),
-    /// Asks which of the sessions in the host's cache are deleted or unknown. The reply may be
-    /// stale, which only delays a removal or costs a cache miss.
+    /// Asks which of the sessions in the host's cache are deleted. The reply may omit some.
     #[tag(4)]
     FindDeletedSessions(Vec<SessionId>),
     /// Commits the summary of the VMs that have no assignment.
     #[tag(5)]
     Inventory(VmInventory),
-    /// Asks which snapshots may need the objects of this writer. The reply is linearizable.
+    /// Asks which snapshots may need the objects of this writer. The reply is linearizable and archived.
     #[tag(6)]
     FindRoots(SnapshotOrigin),
 }
@@ -179,18 +179,21 @@ pub enum HostReply {
     Roots(Option<Vec<SnapshotRef>>),
 }
 
-/// The deleted or unknown ones among a host's cached sessions.
+/// The deleted ones among a host's cached sessions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
 pub struct DeletedSessions {
     /// Nothing needs any of their objects.
     #[tag(1)]
     pub unneeded: Vec<SessionId>,
-    /// Forks or named snapshots need those of their objects that the store still has.
+    /// Forks or named snapshots may need some of their objects.
     #[tag(2)]
     pub lenders: Vec<SessionId>,
     /// They are not deleted, but idle after a run on another host, whose cache their next restore reads.
     #[tag(3)]
     pub superseded: Vec<SessionId>,
+    /// Whether archived, current state shows `unneeded`. Release 0cb8704b answers from any state.
+    #[tag(4, hint)]
+    pub is_archived: bool,
 }
 
 /// The leader's decision on a heartbeat.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, fstatfs, openat2};
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, retry_on_intr};
-use sandplane_runtime::{Disk, DiskSpace, File};
+use sandplane_runtime::{Disk, DiskSpace, File, FileMetadata};
 
 /// Copying this much from the page cache takes less time than a switch to another thread and back.
 const MAX_INLINE_READ_BYTES: usize = 256 << 10;
@@ -175,6 +175,12 @@ impl Disk for DirectoryDisk {
             return Ok(data);
         }
         self.run_locked(move |_| read_range(&fs::File::open(path)?, offset, length)).await
+    }
+
+    async fn get_metadata(&self, name: &str) -> io::Result<FileMetadata> {
+        let path = self.resolve_name(name)?;
+        let metadata = self.run_locked(|_| fs::metadata(path)).await?;
+        Ok(FileMetadata { length: metadata.len(), age: metadata.modified()?.elapsed().ok() })
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +17,8 @@ pub trait Disk: Send + Sync {
     async fn read_file_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         self.open(name).await?.read_at(offset, length).await
     }
+    /// Describes the file `name` without opening it, or fails with `NotFound`.
+    async fn get_metadata(&self, name: &str) -> io::Result<FileMetadata>;
     /// Returns the names of all files, sorted.
     async fn list(&self) -> io::Result<Vec<String>>;
     /// Atomically renames `from` to `to`, replacing `to`.
@@ -28,6 +31,15 @@ pub trait Disk: Send + Sync {
     async fn get_space(&self) -> io::Result<DiskSpace>;
     /// Returns whether so much data is unwritten that more writes would soon block every writer.
     fn is_congested(&self) -> bool;
+}
+
+/// The result of [`Disk::get_metadata`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileMetadata {
+    /// The length in bytes.
+    pub length: u64,
+    /// The time since the last write, or `None` if the wall clock has since been set back before it.
+    pub age: Option<Duration>,
 }
 
 /// The size of a file system.

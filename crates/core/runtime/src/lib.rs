@@ -10,7 +10,7 @@ mod retry;
 mod scheduler;
 mod transport;
 
-pub use disk::{Disk, DiskSpace, File};
+pub use disk::{Disk, DiskSpace, File, FileMetadata};
 pub use object_store::{
     DEFAULT_SPARE_CONNECTIONS, ObjectBody, ObjectInfo, ObjectPage, ObjectStore, PutObserver,
     StoreError,

@@ -2,7 +2,7 @@
 //!
 //! The host asks about what it has cached, so no coordinator tracks caches, and a host that missed
 //! a delete needs no other recovery. Of a deleted session whose packs forks still use, the cache keeps
-//! what collection has kept in the store.
+//! what collection has kept in the store, and what a root refers to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use sandplane_snapshot::ObjectCache;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::host::Host;
+use crate::scrub::find_roots;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -34,9 +35,16 @@ struct ListingTimes {
 /// Purges the cache at once, and then at least every `cache_purge_interval`.
 pub(crate) async fn run_cache_purges(host: Arc<Host>, cache: Arc<ObjectCache>) {
     let (runtime, config) = (&host.runtime, &host.config);
-    cache.remove_other_clusters(&host.identity.cluster).await;
+    let foreign_pin_count = cache.supersede_other_clusters(&host.identity.cluster);
+    if foreign_pin_count > 0 {
+        tracing::warn!(
+            foreign_pin_count,
+            "keeping the pins of another cluster, which block a drain; recover that cluster, or delete \
+             the cache while the agent is stopped to give them up"
+        );
+    }
     let ignored_sessions = match is_bug_planted("r16_cache_forgets_sessions_at_restart") {
-        true => cache.list_sessions(),
+        true => host.engine.list_cached_sessions(),
         false => Vec::new(),
     };
     // Its jitter spreads the calls of hosts that started together.
@@ -46,7 +54,10 @@ pub(crate) async fn run_cache_purges(host: Arc<Host>, cache: Arc<ObjectCache>) {
     // Hosts start at random replicas, and each keeps its own until that fails.
     let mut replica_index = usize::from(runtime.random_u64() as u16);
     loop {
-        let mut sessions = cache.list_sessions();
+        if let Err(error) = cache.scan_files().await {
+            tracing::warn!(%error, "cannot read the cache, whose pins block a drain; retrying");
+        }
+        let mut sessions = host.engine.list_cached_sessions();
         sessions.retain(|session| !ignored_sessions.contains(session));
         let lenders = match purge_sessions(&host, replica_index, &cache, &sessions).await {
             Ok(lenders) => lenders,
@@ -85,9 +96,11 @@ async fn purge_sessions(
             host.link.find_deleted_sessions(replica_index, batch.to_vec(), CALL_TIMEOUT).await?;
         lenders.extend(deleted_sessions.lenders);
         cache.mark_superseded(&deleted_sessions.superseded);
-        if !deleted_sessions.unneeded.is_empty() {
+        if !deleted_sessions.is_archived {
+            lenders.extend(deleted_sessions.unneeded);
+        } else if !deleted_sessions.unneeded.is_empty() {
             record_coverage("deleted_session_purged");
-            cache.remove_sessions(&deleted_sessions.unneeded).await;
+            host.engine.erase_cached_sessions(&deleted_sessions.unneeded).await;
         }
     }
     Ok(lenders)
@@ -109,7 +122,8 @@ async fn purge_lenders(
     for (id, times) in listing_times.iter_mut().filter(|(_, times)| times.next <= now) {
         purges.push(async move {
             // After a failure it is still due in the next round.
-            if host.engine.remove_collected_cache_files(id).await.is_ok() {
+            let find_roots = |writer| find_roots(host, writer).boxed();
+            if host.engine.remove_collected_cache_files(id, find_roots).await.is_ok() {
                 times.next = now + ((now - times.first) / 2).min(MAX_LISTING_INTERVAL);
             }
         });

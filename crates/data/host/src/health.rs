@@ -11,6 +11,7 @@ use sandplane_lifecycle::{HostFaults, HostHealth, StoreId};
 use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
 use sandplane_snapshot::ObjectCache;
+use tokio::sync::Notify;
 
 use crate::host::Host;
 use crate::write_access::WriteAccess;
@@ -33,6 +34,8 @@ const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a missed challenge counts. A DNS name or a proxy can be corrected without a new challenge.
 const MISSED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a migration waits for the verdict of a challenge.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The latest findings about the host.
@@ -45,6 +48,8 @@ pub(crate) struct HealthMonitor {
     pub(crate) write_access: Arc<WriteAccess>,
     /// When and for which store id a replica confirmed a miss, unless a challenge was found since.
     challenge_missed_at: Mutex<Option<(Instant, StoreId)>>,
+    /// Signals that the host may need a new challenge.
+    pub(crate) challenge_signal: Notify,
     faults: Mutex<HostFaults>,
 }
 
@@ -60,6 +65,7 @@ impl HealthMonitor {
             disk_probe_start: Arc::default(),
             write_access,
             challenge_missed_at: Mutex::default(),
+            challenge_signal: Notify::new(),
             faults: Mutex::default(),
         }
     }
@@ -120,21 +126,27 @@ impl Host {
         *self.health_monitor.faults.lock()
     }
 
-    /// Returns whether the host's store has the current marker, and has missed no recent challenge.
+    /// Returns whether the host's store has passed its challenge and has the current marker. It waits for
+    /// the verdict of the first challenge.
     pub(crate) async fn has_cluster_store(&self) -> bool {
-        let engine = &self.engine;
-        let has_marker =
-            !engine.is_marker_unconfirmed() || engine.has_cluster_marker().await.unwrap_or(false);
-        has_marker
-            && !self.health_monitor.is_store_a_copy(self.runtime.now(), engine.get_store_id())
+        let (engine, runtime) = (&self.engine, &self.runtime);
+        let deadline = runtime.now() + CHALLENGE_TIMEOUT;
+        while !engine.has_passed_challenge()
+            && !self.health_monitor.is_store_a_copy(runtime.now(), engine.get_store_id())
+            && runtime.now() < deadline
+        {
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        engine.is_store_proven().await == Ok(true)
     }
 
     /// Answers a `FindStoreChallenge`. A miss alone proves nothing: the replica deletes the challenge
     /// after its timeout, and the request or the lookup can be later than that.
     pub(crate) async fn find_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
-        let is_found = self.engine.has_challenge(nonce).await?;
+        let is_found = self.engine.answer_challenge(nonce).await?;
         if is_found {
             *self.health_monitor.challenge_missed_at.lock() = None;
+            self.scrub_signal.notify_one();
         }
         Ok(is_found)
     }
@@ -143,6 +155,8 @@ impl Host {
     pub(crate) fn record_challenge_miss(&self, store_id: StoreId) {
         if Some(store_id) >= self.engine.get_store_id() {
             *self.health_monitor.challenge_missed_at.lock() = Some((self.runtime.now(), store_id));
+            self.engine.record_challenge_miss();
+            self.health_monitor.challenge_signal.notify_one();
         }
     }
 

@@ -16,6 +16,7 @@ mod proxy;
 mod scrub;
 mod server;
 mod shutdown;
+mod store_challenge;
 mod vm;
 mod write_access;
 
@@ -210,6 +211,7 @@ async fn run_agent(
         scrub::update_pin_status(host);
         host.runtime.spawn(scrub::run_scrub(host.clone()))
     });
+    let _challenge_task = host.runtime.spawn(store_challenge::request_challenges(host.clone()));
     let _report_task = host.runtime.spawn(reporter::examine_vms(host.clone()));
     let _foreign_vm_task = host.runtime.spawn(foreign_vms::watch_foreign_vms(host.clone()));
     let _lease_task = host.runtime.spawn(handler::watch_lease(host.clone()));

@@ -24,7 +24,10 @@ pub(crate) async fn run_scrub(host: Arc<Host>) {
         // While a VM remains, its eviction can pin the same packs again.
         let is_urgent = update_pin_status(&host) && host.is_draining.load(Ordering::Relaxed);
         let concurrency = if is_urgent { DRAIN_CONCURRENCY } else { BACKGROUND_CONCURRENCY };
-        let pins = host.engine.list_due_pins(is_urgent, BATCH_FACTOR * concurrency);
+        let pins = match host.engine.has_passed_challenge() {
+            true => host.engine.list_due_pins(is_urgent, BATCH_FACTOR * concurrency),
+            false => Vec::new(),
+        };
         if pins.is_empty() {
             host.runtime.timeout(POLL_INTERVAL, host.scrub_signal.notified()).await.ok();
         }
@@ -53,7 +56,7 @@ pub(crate) async fn run_scrub(host: Arc<Host>) {
 pub(crate) fn update_pin_status(host: &Host) -> bool {
     let state = host.state.lock();
     let is_empty = state.vms.values().all(|slot| slot.machine.lock().has_nothing_to_save());
-    let has_pins = host.engine.get_pinned_bytes() > 0 && !is_bug_planted("r30_drained_with_pins");
+    let has_pins = host.engine.may_have_pins() && !is_bug_planted("r30_drained_with_pins");
     if is_empty && !has_pins {
         host.link.set_pin_status(Some(state.applied_index));
     }
@@ -64,6 +67,9 @@ async fn scrub_pin(host: &Host, pin: DurablePin) -> Result<(), RepairError> {
     host.engine.scrub_pin(&pin, |writer| find_roots(host, writer).boxed()).await
 }
 
-async fn find_roots(host: &Host, writer: SnapshotOrigin) -> Result<ObjectRoots, RepairError> {
+pub(crate) async fn find_roots(
+    host: &Host,
+    writer: SnapshotOrigin,
+) -> Result<ObjectRoots, RepairError> {
     host.link.find_roots(writer, CALL_TIMEOUT).await.map_err(|_| RepairError::RootsUnknown)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{ClusterId, SnapshotRef};
+use sandplane_lifecycle::ClusterId;
 use sandplane_runtime::{Backoff, ObjectStore, Runtime};
 
 use crate::format::keys::KeySpace;
@@ -96,18 +96,6 @@ impl SnapshotEngine {
 }
 
 impl Shared {
-    /// Removes a session's cached objects unless they include the manifest of `snapshot`. The
-    /// session has then run on another host, and its restore here is cold.
-    pub(crate) fn remove_outdated_cache_files(&self, snapshot: &SnapshotRef) {
-        let Some(cache) = self.cache.as_ref().filter(|_| snapshot.snapshot_id().is_some()) else {
-            return;
-        };
-        let key = self.keys.format_manifest_key(snapshot);
-        if !cache.contains_object(&key, snapshot.manifest.length) {
-            cache.remove_owner(&key);
-        }
-    }
-
     pub(crate) fn create_backoff(&self) -> Backoff {
         Backoff::new(self.config.initial_retry_delay, self.config.max_retry_delay)
     }

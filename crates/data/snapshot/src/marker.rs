@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Generation, SnapshotOrigin, SnapshotRef, StoreId};
 use sandplane_runtime::StoreError;
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use crate::format::manifest;
 use crate::io::Signal;
@@ -23,10 +23,20 @@ pub(crate) struct StoreBinding {
     id: Mutex<Option<StoreId>>,
     /// The latest id whose marker was found.
     confirmed_id: Mutex<Option<StoreId>>,
+    /// The id under which a challenge was last found, unless one was missed since.
+    challenged_id: Mutex<Option<StoreId>>,
     /// Set once `id` is.
     pub(crate) id_signal: Signal,
     /// Whether the marker of `id` existed when it was last read.
     pub(crate) is_marker_present: AtomicBool,
+}
+
+impl StoreBinding {
+    fn has_passed_challenge(&self) -> bool {
+        let id = *self.id.lock();
+        id.is_some()
+            && (id == *self.challenged_id.lock() || is_bug_planted("r30_marker_proves_store"))
+    }
 }
 
 impl SnapshotEngine {
@@ -141,6 +151,33 @@ impl SnapshotEngine {
         Operation::new(&self.shared).retry(&key, || self.has_challenge(nonce)).await
     }
 
+    /// Like [`Self::has_challenge`], for a challenge that a replica has just written to the cluster's store.
+    pub async fn answer_challenge(&self, nonce: u64) -> Result<bool, StoreError> {
+        let id = self.get_store_id();
+        let is_found = self.has_challenge(nonce).await?;
+        if is_found {
+            let mut challenged_id = self.shared.store_binding.challenged_id.lock();
+            *challenged_id = id.max(*challenged_id);
+        }
+        Ok(is_found)
+    }
+
+    /// Voids the challenges that were found so far.
+    pub fn record_challenge_miss(&self) {
+        self.shared.store_binding.challenged_id.lock().take();
+    }
+
+    /// Returns whether [`Self::answer_challenge`] has succeeded under the current id.
+    pub fn has_passed_challenge(&self) -> bool {
+        self.shared.store_binding.has_passed_challenge()
+    }
+
+    /// Returns whether the store is the cluster's, and not a copy. It reads the marker only if that is
+    /// unconfirmed: a copy has the marker too, so further reads would show nothing about an intact object.
+    pub async fn is_store_proven(&self) -> Result<bool, StoreError> {
+        Operation::new(&self.shared).is_store_proven().await
+    }
+
     /// Deletes the object of [`Self::write_challenge`]. It retries no request.
     pub async fn delete_challenge(&self, nonce: u64) -> Result<(), StoreError> {
         let keys = [self.shared.keys.format_challenge_key(nonce)];
@@ -197,6 +234,12 @@ impl Operation<'_> {
 
     async fn probe_flag_object(&self, key: &str) -> Result<bool, StoreError> {
         self.probe_contents(key, key.as_bytes()).await
+    }
+
+    pub(crate) async fn is_store_proven(&self) -> Result<bool, StoreError> {
+        let binding = &self.engine.store_binding;
+        Ok(binding.has_passed_challenge()
+            && (binding.is_marker_present.load(Ordering::Relaxed) || self.probe_marker().await?))
     }
 
     pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use sandplane_runtime::{Disk, DiskSpace, File};
+use sandplane_runtime::{Disk, DiskSpace, File, FileMetadata};
 
 use crate::executor::{Executor, Sleep, to_nanos};
 use crate::inode::{Change, Inode};
@@ -143,6 +143,11 @@ impl SimDisk {
         self.state.lock().cached.keys().cloned().collect()
     }
 
+    /// Returns the contents of the file `name` as a read would, without taking simulated time.
+    pub fn read_cached_file(&self, name: &str) -> Option<Vec<u8>> {
+        Some(self.state.lock().cached.get(name)?.lock().cached.clone())
+    }
+
     /// Returns the contents of the file `name` that are certain to survive a power loss.
     pub fn read_durable_file(&self, name: &str) -> Option<Vec<u8>> {
         Some(self.state.lock().durable.get(name)?.lock().durable.clone())
@@ -153,7 +158,9 @@ impl SimDisk {
         if let Ok(inode) = self.find_inode(name) {
             let inode = &mut *inode.lock();
             change(&mut inode.cached);
+            let modified_nanos = inode.modified_nanos;
             *inode = Inode::from_durable(std::mem::take(&mut inode.cached));
+            inode.modified_nanos = modified_nanos;
         }
     }
 
@@ -248,6 +255,14 @@ impl Disk for SimDisk {
         Ok(Arc::new(SimFile { disk: self.clone(), inode: self.find_inode(name)? }))
     }
 
+    async fn get_metadata(&self, name: &str) -> io::Result<FileMetadata> {
+        self.wait_for_transfer(0).await;
+        let inode = self.find_inode(name)?;
+        let inode = inode.lock();
+        let age = Duration::from_nanos(self.executor.now_nanos() - inode.modified_nanos);
+        Ok(FileMetadata { length: inode.cached.len() as u64, age: Some(age) })
+    }
+
     async fn list(&self) -> io::Result<Vec<String>> {
         self.wait_for_transfer(0).await;
         Ok(self.list_file_names())
@@ -294,7 +309,9 @@ struct SimFile {
 
 impl SimFile {
     fn apply_change(&self, change: Change) {
-        self.inode.lock().apply_change(self.disk.executor.allocate_id(), change);
+        let mut inode = self.inode.lock();
+        inode.modified_nanos = self.disk.executor.now_nanos();
+        inode.apply_change(self.disk.executor.allocate_id(), change);
     }
 
     fn check_growth(&self, length: usize) -> io::Result<()> {

@@ -36,13 +36,15 @@ pub(crate) struct Inode {
     /// What reads return.
     pub(crate) cached: Vec<u8>,
     pub(crate) durable: Vec<u8>,
+    /// The simulation's time at the last change.
+    pub(crate) modified_nanos: u64,
     /// Changes since `durable`, each with an ascending id.
     unsynced: VecDeque<(u64, Change)>,
 }
 
 impl Inode {
     pub(crate) fn from_durable(contents: Vec<u8>) -> Self {
-        Self { cached: contents.clone(), durable: contents, unsynced: VecDeque::new() }
+        Self { cached: contents.clone(), durable: contents, ..Self::default() }
     }
 
     pub(crate) fn apply_change(&mut self, id: u64, change: Change) {

@@ -250,6 +250,23 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r30_pin_is_not_verified", "testing/sim/tests/orderings/pins.rs"),
     expect_test("r30_restart_forgets_pins", "testing/sim/tests/orderings/pins.rs"),
     expect_test("r30_scrub_ignores_damage", "testing/sim/tests/orderings/pins.rs"),
+    expect_test("r30_marker_proves_store", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_purge_ignores_lender_mark", "testing/sim/tests/recovery/forks.rs"),
+    expect_test("r30_purge_precedes_archive", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_purge_trusts_local_state", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_repair_in_sealed_bucket", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_restart_resets_pin_age", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_rollback_pins_no_template", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r30_unreadable_file_has_no_pin", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r35_purge_trusts_listing", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test(
+        "r16_repair_restores_collected_object",
+        "testing/sim/tests/orderings/pin_evidence.rs",
+    ),
+    expect_test(
+        "r20_only_dead_sessions_are_rechecked",
+        "testing/sim/tests/orderings/pin_evidence.rs",
+    ),
     expect_swarm("r29_writer_ignores_existing_segment", P1, "archive_not_replayable", 100),
     expect_swarm("r39_proof_ignores_disk", Invariant::Consensus, "log_diverged", 1000),
 ];

@@ -6,22 +6,19 @@ use std::time::Duration;
 use axum::extract::State;
 use futures::future::join_all;
 use futures::{FutureExt, select_biased};
-use sandplane_lifecycle::{
-    ClusterState, Command, DeadReason, HostCommand, HostId, LogIndex, Refusal, SessionId,
-    SessionState, VmReport,
-};
-use sandplane_protocol::host_stream::{
-    DeletedSessions, HeartbeatReply, HostReply, HostRequest, MAX_QUERIED_SESSIONS, RequestFailure,
-};
+use sandplane_lifecycle::{ClusterState, Command, HostCommand, LogIndex, Refusal, VmReport};
+use sandplane_protocol::ErrorCode;
+use sandplane_protocol::host_stream::{HeartbeatReply, HostReply, HostRequest, RequestFailure};
 use sandplane_protocol::node::HostIdentity;
 use sandplane_protocol::rpc::{Message, Rpc};
-use sandplane_protocol::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
 use super::batches::Batch;
+use super::roots::{find_deleted_sessions, find_roots};
 use super::stream::OpenStream;
 use super::{check_host_admission, check_log_loss, find_sender, propose_host_command};
 use crate::controllers::leases::Heartbeat;
+use crate::controllers::recovery::host_stores::run_host_challenge;
 use crate::controllers::recovery::store_move::remove_foreign_reports;
 use crate::node::Node;
 use crate::tombstones::record_lookups;
@@ -64,6 +61,16 @@ pub(super) async fn answer_request(
             let heartbeat = Heartbeat { sender: stream.identity.clone(), applied_index, silence };
             HostReply::Heartbeat(answer_heartbeat(node, heartbeat).await?)
         }
+        HostRequest::Report(reports, Some(_)) if reports.is_empty() => {
+            if !Box::pin(run_host_challenge(node, stream.identity.clone())).await? {
+                tracing::error!(
+                    host = %stream.identity.host,
+                    "the host has missed a challenge, so it keeps its pins and hands no VM over; check its \
+                     endpoint and bucket"
+                );
+            }
+            HostReply::Committed
+        }
         HostRequest::Report(mut reports, store) => {
             remove_foreign_reports(node, &stream.identity, &mut reports, store);
             stream.push_after(node, commit_reports(node, &stream.identity, reports)).await?;
@@ -76,11 +83,12 @@ pub(super) async fn answer_request(
             commit_for_host(node, &stream.identity, command).await?;
             HostReply::Committed
         }
-        HostRequest::FindRoots(writer) => {
-            HostReply::Roots(Box::pin(super::roots::find_roots(node, &writer)).await?)
-        }
+        HostRequest::FindRoots(writer) => HostReply::Roots(
+            Box::pin(find_roots(node, (&stream.identity, applied_index), &writer)).await?,
+        ),
         HostRequest::FindDeletedSessions(sessions) => HostReply::DeletedSessions(
-            find_deleted_sessions(node, &stream.identity.host, sessions)?,
+            Box::pin(find_deleted_sessions(node, (&stream.identity, applied_index), sessions))
+                .await?,
         ),
     })
 }
@@ -157,39 +165,4 @@ async fn commit_for_host(
     }
     check_log_loss(node, sender, LogIndex::default()).await?;
     node.read(|state| find_sender(state, sender).map(drop))
-}
-
-fn find_deleted_sessions(
-    node: &Node,
-    host: &HostId,
-    sessions: Vec<SessionId>,
-) -> Result<DeletedSessions, ApiError> {
-    if sessions.len() > MAX_QUERIED_SESSIONS {
-        return Err(ErrorCode::TooLarge.with_message(format_args!(
-            "sessions has {} items, and the limit is {MAX_QUERIED_SESSIONS}",
-            sessions.len(),
-        )));
-    }
-    // A replica that is cut off from the leader could hide a delete for as long as that lasts.
-    if !node.is_ready() {
-        return Err(ErrorCode::Unavailable.with_message("the replica is not ready"));
-    }
-    let state = node.read(Clone::clone);
-    let (mut unneeded, mut lenders, mut superseded) = (Vec::new(), Vec::new(), Vec::new());
-    for id in sessions {
-        match state.get_session(&id).filter(|it| it.dead_reason() != Some(DeadReason::Deleted)) {
-            None if state.is_lender(&id) => lenders.push(id),
-            None => unneeded.push(id),
-            // A running VM may still read from this host, and a fork may run here.
-            Some(session)
-                if session.state() == SessionState::Idle
-                    && session.get_last_host().is_some_and(|last_host| last_host != host)
-                    && !state.is_lender(&id) =>
-            {
-                superseded.push(id);
-            }
-            Some(_) => {}
-        }
-    }
-    Ok(DeletedSessions { unneeded, lenders, superseded })
 }

@@ -60,6 +60,9 @@ impl LinkHandler for Host {
             }
         }
         self.engine.set_store_id(id);
+        if !self.engine.has_passed_challenge() {
+            self.health_monitor.challenge_signal.notify_one();
+        }
         // Replies can arrive out of order.
         let is_latest = self.engine.get_store_id() == Some(id);
         let trusted_id = (id, self.identity.incarnation);

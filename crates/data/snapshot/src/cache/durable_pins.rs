@@ -1,15 +1,15 @@
 //! Pins that keep a whole pack in the cache, also across restarts, until the scrub releases them (R30).
 //!
 //! A pinned file ends with a trailer: the pack's key, the key's length and [`MAGIC`]. One sync therefore
-//! covers the data and its pin, and the erasure of a session leaves no record behind.
+//! covers the data and its pin, and the erasure of a session leaves no record behind. No write follows the
+//! trailer's, so the file's modification time is that of the pin.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_runtime::{File, Instant};
+use sandplane_runtime::{FileMetadata, Instant};
 use sandplane_testpoint::is_bug_planted;
 
 use super::ObjectCache;
@@ -27,11 +27,16 @@ const SPACE_SCRUB_PERCENT: u64 = 50;
 const BUDGET_PERCENT: u64 = 90;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// Covers the scrub's poll interval and its retries.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PinState {
-    /// This agent has not synced the file.
+    /// The trailer is being written and synced.
     Unsynced,
+    /// An earlier agent wrote the trailer, and this one has not synced the file.
+    Inherited,
     Synced,
     /// The file has failed a verification or a sync, so no further eviction may rely on it.
     Unreliable,
@@ -48,6 +53,8 @@ pub struct DurablePin {
     /// preceded it.
     pub(super) number: u64,
     pub(super) created_at: Instant,
+    /// The pin's age at `created_at`, under earlier agents.
+    pub(super) inherited_age: Duration,
     /// The time of the next scrub, if that depends on neither the pin's age nor the budget.
     pub(super) due_at: Option<Instant>,
     pub(crate) failure_count: u32,
@@ -64,6 +71,7 @@ impl DurablePin {
             state,
             number: 0,
             created_at: now,
+            inherited_age: Duration::ZERO,
             due_at: None,
             failure_count: 0,
             checksum: None,
@@ -96,20 +104,25 @@ impl ObjectCache {
         Some((key, &contents[..contents.len() - encode_trailer(key).len()]))
     }
 
-    /// Returns the pin of an earlier agent on the file `name`, which has `length` bytes.
+    /// Returns the pin of an earlier agent on the file `name`.
     pub(super) async fn read_durable_pin(
         &self,
         name: &str,
-        file: &dyn File,
-        length: u64,
+        FileMetadata { length, age }: FileMetadata,
     ) -> io::Result<Option<DurablePin>> {
         let tail_length = length.min(MAX_TRAILER_BYTES);
-        let tail = file.read_at(length - tail_length, tail_length as usize).await?;
+        let tail = self.disk.read_file_at(name, length - tail_length, tail_length as usize).await?;
         let key = decode_trailer(name, &tail);
         let key = key.filter(|_| !is_bug_planted("r30_restart_forgets_pins"));
+        let age =
+            if is_bug_planted("r30_restart_resets_pin_age") { Some(Duration::ZERO) } else { age };
         Ok(key.map(|key| {
             let pack_length = length - encode_trailer(key).len() as u64;
-            DurablePin::new(key.to_owned(), pack_length, self.runtime.now())
+            DurablePin {
+                state: PinState::Inherited,
+                inherited_age: age.unwrap_or(Duration::MAX),
+                ..DurablePin::new(key.to_owned(), pack_length, self.runtime.now())
+            }
         }))
     }
 
@@ -159,20 +172,21 @@ impl ObjectCache {
             index.insert_durable_pin(&name, pin);
             (state, is_new)
         };
-        if state == PinState::Unsynced {
-            match self.write_trailer(&name, key, length).await {
+        if matches!(state, PinState::Unsynced | PinState::Inherited) {
+            match self.write_trailer(&name, key, length, state).await {
                 Ok(()) => self.update_pin(key, |pin| {
-                    if pin.state == PinState::Unsynced {
+                    if pin.state == state {
                         pin.state = PinState::Synced;
                     }
                 }),
-                // A later sync could succeed without writing what this one has dropped.
+                // A later sync could succeed without writing what this one has dropped. The file stays
+                // until its scrub, because it can have the only intact copy of a deferred page.
                 Err(error) => {
                     tracing::warn!(name, %error, "cannot pin a cache file; reading it back instead");
                     self.mark_pin_unreliable(key);
                     if is_new {
-                        self.index.lock().remove_entry(&name);
-                        self.remove_files(vec![name]).await;
+                        let _write = self.begin_write(&mut self.index.lock(), &name);
+                        self.remove_trailer(&name, length).await;
                     }
                 }
             }
@@ -180,18 +194,33 @@ impl ObjectCache {
         self.get_pin_state(key) == Some(PinState::Synced)
     }
 
-    async fn write_trailer(&self, name: &str, key: &str, length: u64) -> io::Result<()> {
+    async fn write_trailer(
+        &self,
+        name: &str,
+        key: &str,
+        length: u64,
+        state: PinState,
+    ) -> io::Result<()> {
         let _slot = self.bulk_disk_slots.acquire(IoClass::Upload, 1).await;
         let file = self.open_file(name).await?;
         if file.get_length().await? < length {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        file.write_at(length, encode_trailer(key)).await?;
+        if state != PinState::Inherited {
+            file.write_at(length, encode_trailer(key)).await?;
+        }
         if is_bug_planted("r30_pin_is_not_synced") {
             return Ok(());
         }
         file.sync().await?;
         self.disk.sync_directory().await
+    }
+
+    /// A trailer that remains costs one more scrub after a restart.
+    pub(super) async fn remove_trailer(&self, name: &str, pack_length: u64) {
+        if let Ok(file) = self.open_file(name).await {
+            file.set_length(pack_length).await.ok();
+        }
     }
 
     fn update_pin(&self, key: &str, update: impl FnOnce(&mut DurablePin)) {
@@ -226,13 +255,33 @@ impl ObjectCache {
 
     /// Makes the scrub release half of the pinned bytes, after a VM's write has failed for lack of space.
     pub(super) fn request_pinned_space(&self) {
-        self.pinned_limit_bytes.store(self.get_pinned_bytes() / 2, Ordering::Relaxed);
+        self.pinned_limit_bytes.fetch_min(self.get_pinned_bytes() / 2, Ordering::Relaxed);
+    }
+
+    /// Makes the scrub release pins until the capacity has room for `unpinned_bytes` beside them. It waits for
+    /// that until no pin has been released for [`RELEASE_TIMEOUT`].
+    pub(crate) async fn make_room_beside_pins(&self, unpinned_bytes: u64) {
+        let limit_bytes = self.get_capacity_bytes().saturating_sub(unpinned_bytes);
+        let (mut lowest_bytes, mut deadline) = (u64::MAX, self.runtime.now() + RELEASE_TIMEOUT);
+        while self.get_pinned_bytes() > limit_bytes && self.runtime.now() < deadline {
+            self.pinned_limit_bytes.fetch_min(limit_bytes, Ordering::Relaxed);
+            if self.get_pinned_bytes() < lowest_bytes {
+                (lowest_bytes, deadline) =
+                    (self.get_pinned_bytes(), self.runtime.now() + RELEASE_TIMEOUT);
+            }
+            self.runtime.sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns up to `max_count` of the pins whose files the cache will evict next. After those come the pins
     /// that have reached `max_age`, are due for another reason, or exceed the scrub's share of the disk, the
-    /// least recently renewed first.
-    pub(crate) fn list_due_pins(&self, max_age: Duration, max_count: usize) -> Vec<DurablePin> {
+    /// least recently renewed first. It omits each pin whose key `is_own` rejects.
+    pub(crate) fn list_due_pins(
+        &self,
+        max_age: Duration,
+        max_count: usize,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Vec<DurablePin> {
         let now = self.runtime.now();
         let share_bytes =
             self.space_limit_bytes.load(Ordering::Relaxed) / 100 * SPACE_SCRUB_PERCENT;
@@ -242,8 +291,9 @@ impl ObjectCache {
             self.pinned_limit_bytes.store(u64::MAX, Ordering::Relaxed);
         }
         let is_due = |pin: &DurablePin, has_excess: bool| match pin.due_at {
+            _ if !is_own(&pin.key) => false,
             Some(time) => time <= now,
-            None => has_excess || now - pin.created_at >= max_age,
+            None => has_excess || now - pin.created_at >= max_age.saturating_sub(pin.inherited_age),
         };
         let mut victims = index.list_pinned_victims(self.compute_headroom_start());
         victims.retain(|pin| is_due(pin, true));
@@ -261,32 +311,6 @@ impl ObjectCache {
         let is_new = |pin: &&DurablePin| victims.iter().all(|victim| victim.number != pin.number);
         let pins = victims.iter().copied().chain(pins.into_iter().filter(is_new));
         pins.take(max_count).cloned().collect()
-    }
-
-    /// Ends `pin` unless an eviction has renewed it. `is_needed`: whether the file is worth keeping.
-    pub(crate) async fn release_pin(self: &Arc<Self>, pin: &DurablePin, is_needed: bool) {
-        let name = format_cache_file_name(&pin.key);
-        let write = {
-            let mut index = self.index.lock();
-            let Some(current) = index.get_durable_pin(&name) else { return };
-            if current.number != pin.number {
-                return;
-            }
-            if current.state == PinState::Unreliable || !is_needed {
-                index.remove_entry(&name);
-                None
-            } else {
-                index.remove_durable_pin(&name);
-                Some(self.begin_write(&mut index, &name))
-            }
-        };
-        if write.is_none() {
-            return self.remove_files(vec![name.clone()]).await;
-        }
-        // A trailer that remains costs one more scrub after a restart.
-        if let Ok(file) = self.open_file(&name).await {
-            file.set_length(pin.length).await.ok();
-        }
     }
 }
 

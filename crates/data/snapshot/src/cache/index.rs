@@ -6,13 +6,13 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use sandplane_lifecycle::SessionId;
 use sandplane_runtime::Instant;
 use sandplane_testpoint::record_coverage;
 
 use super::durable_pins::{DurablePin, FileVersion};
-use super::names::{format_session_prefix, parse_file_owner};
 use super::retention::Retention;
+use super::scan::Scan;
+use crate::scrub::ReleasePermit;
 
 /// Completes when a file leaves the index.
 pub(crate) type EvictionSignal = Shared<oneshot::Receiver<()>>;
@@ -63,6 +63,8 @@ pub(super) struct Index {
     write_counts: BTreeMap<String, usize>,
     use_count: u64,
     total_bytes: u64,
+    /// No unread file has an entry.
+    pub(super) scan: Scan,
 }
 
 impl Index {
@@ -75,13 +77,13 @@ impl Index {
         self.entries.get(name).is_some_and(|entry| entry.length >= min_length)
     }
 
-    /// Returns the sessions that have files, with one lookup for each.
-    pub(super) fn list_sessions(&self) -> Vec<SessionId> {
-        let find_session =
-            |start: String| parse_file_owner(self.entries.range(start..).next()?.0)?.session;
-        // `~` sorts after every cluster hash.
-        let find_next = |previous: &SessionId| find_session(format_session_prefix(previous) + "~");
-        std::iter::successors(find_session(String::new()), find_next).collect()
+    /// Returns the name of one file of each session of each cluster, with one lookup for each.
+    pub(super) fn list_first_session_names(&self) -> impl Iterator<Item = &String> {
+        let find_name = |start: String| Some(self.entries.range(start..).next()?.0);
+        // `~` sorts after every hash of a key.
+        let find_next = move |name: &&String| find_name(format!("{}@~", name.rsplit_once('@')?.0));
+        std::iter::successors(find_name(String::new()), find_next)
+            .take_while(|name| name.starts_with("session@"))
     }
 
     /// Makes the file `name` the most recently used, with at least `min_length` bytes.
@@ -180,8 +182,9 @@ impl Index {
         self.update_entry(name, |entry| entry.has_durable_pin = true);
     }
 
-    /// Makes the entry `name` evictable again, in the order of its last use.
-    pub(super) fn remove_durable_pin(&mut self, name: &str) {
+    /// Makes the entry `name` evictable again, in the order of its last use. An unread file becomes an orphan.
+    pub(super) fn release_pin(&mut self, name: &str, _: &ReleasePermit) {
+        self.scan.remove_name(name);
         if let Some(pin) = self.durable_pins.remove(name) {
             self.pinned_bytes -= pin.length;
             self.update_entry(name, |entry| entry.has_durable_pin = false);
@@ -209,24 +212,14 @@ impl Index {
         self.durable_pins.contains_key(name) || self.entries.get(name).is_some_and(Entry::is_pinned)
     }
 
+    /// Removes the entry `name` unless it has a durable pin.
     pub(super) fn remove_entry(&mut self, name: &str) {
-        self.remove_durable_pin(name);
+        if self.durable_pins.contains_key(name) {
+            return;
+        }
         let Some(entry) = self.entries.remove(name) else { return };
         self.names_by_use.remove(&entry.get_use_key());
         self.total_bytes -= entry.length;
-    }
-
-    /// Removes the entries whose names start with `prefix` and satisfy `is_removed(name, is_pinned)`,
-    /// and returns their names.
-    pub(super) fn remove_entries(
-        &mut self,
-        prefix: &str,
-        is_removed: impl Fn(&str, bool) -> bool,
-    ) -> Vec<String> {
-        let mut names = self.list_names(prefix);
-        names.retain(|name| is_removed(name, self.is_pinned(name)));
-        names.iter().for_each(|name| self.remove_entry(name));
-        names
     }
 
     /// Returns the entries in descending order of their [weighted age](Retention::weigh_age).

@@ -5,12 +5,12 @@
 //! and a damaged block are all just misses.
 
 mod durable_pins;
-mod erasure;
 mod index;
 mod names;
 mod pins;
 mod removal;
 mod retention;
+mod scan;
 mod space;
 mod stalls;
 mod writes;
@@ -21,7 +21,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_runtime::{Disk, File, Instant, Runtime};
 use tokio::sync::Semaphore;
@@ -30,8 +29,8 @@ pub use self::durable_pins::DurablePin;
 pub(crate) use self::durable_pins::{FileVersion, PinState};
 pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
+use self::names::FILE_EXTENSION;
 pub use self::names::format_cache_file_name;
-use self::names::{FILE_EXTENSION, parse_file_owner};
 pub use self::pins::CachePin;
 pub use self::space::SpaceClaim;
 use self::stalls::DiskSlots;
@@ -41,7 +40,6 @@ use crate::io::IoClass;
 const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
 /// Limit on the writes and the reads that are not urgent, which keeps the device's queue short.
 const MAX_BULK_DISK_OPERATIONS: u64 = 4;
-const SCAN_CONCURRENCY: usize = 16;
 
 /// Keeps recently used packs and manifests in one directory. Evicts the least useful when it
 /// exceeds its capacity or the disk has little free space.
@@ -70,8 +68,8 @@ pub struct ObjectCache {
 
 impl ObjectCache {
     /// Opens the cache in `disk`. Removes what exceeds `capacity_bytes` or the free space, and cache
-    /// files whose names identify no owner. Other files are left alone. A directory that cannot be
-    /// read gives an empty cache.
+    /// files whose names identify no owner. Other files are left alone. What cannot be read stays
+    /// unused until [`Self::scan_files`] succeeds.
     pub async fn open(runtime: Runtime, disk: Arc<dyn Disk>, capacity_bytes: u64) -> Arc<Self> {
         let (cache, pin) = Self::open_pinned(runtime, disk, capacity_bytes).await;
         drop(pin);
@@ -100,42 +98,11 @@ impl ObjectCache {
             claimed_bytes: AtomicU64::new(0),
             has_orphaned_files: AtomicBool::new(false),
         };
-        if let Err(error) = cache.load_index().await {
-            tracing::warn!(%error, "cannot list the cache directory");
-            cache.has_orphaned_files.store(true, Ordering::Relaxed);
+        if let Err(error) = cache.scan_files().await {
+            tracing::warn!(%error, "cannot read the cache");
         }
         let pin = cache.pin_all_files();
         (Arc::new(cache), pin)
-    }
-
-    /// Indexes the files to keep, and removes the other cache files.
-    async fn load_index(&self) -> io::Result<()> {
-        let names = self.list_files().await?;
-        let measure_file = |name: String| async move {
-            let measurement = async {
-                let file = self.disk.open(&name).await?;
-                let length = file.get_length().await?;
-                io::Result::Ok((length, self.read_durable_pin(&name, &*file, length).await?))
-            };
-            let (length, pin) = measurement.await.unwrap_or_default();
-            (name, length, pin)
-        };
-        let files: Vec<_> = stream::iter(names.clone())
-            .map(measure_file)
-            .buffered(SCAN_CONCURRENCY)
-            .collect()
-            .await;
-        for (name, length, pin) in files {
-            if length > 0 && parse_file_owner(&name).is_some() {
-                let mut index = self.index.lock();
-                index.record_use(&name, pin.as_ref().map_or(length, |pin| pin.length));
-                if let Some(pin) = pin {
-                    index.insert_durable_pin(&name, pin);
-                }
-            }
-        }
-        self.remove_files(names).await;
-        Ok(())
     }
 
     /// See [`Disk::is_congested`].

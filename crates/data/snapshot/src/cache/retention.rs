@@ -1,7 +1,6 @@
 //! Telling the cache which files the next restores will read. See `journal/cache-retention.md`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_lifecycle::SessionId;
@@ -46,9 +45,9 @@ impl Retention {
 impl ObjectCache {
     /// Makes the manifest `manifest_key` and the packs of `pack_keys` the most recently used. Those of
     /// `predicted_keys` stay longer than the others, and keep that manifest with them. The owner's other packs
-    /// are removed, or become superseded if they are pinned.
+    /// become superseded, and are not removed: a fork or the recorded snapshot may need them.
     pub fn record_snapshot(
-        self: &Arc<Self>,
+        &self,
         manifest_key: &str,
         pack_keys: impl Iterator<Item = String>,
         predicted_keys: impl Iterator<Item = String>,
@@ -57,9 +56,6 @@ impl ObjectCache {
             .chain(predicted_keys.map(|key| (key, Retention::Predicted)));
         let mut retentions: BTreeMap<_, _> =
             packs.map(|(key, retention)| (format_cache_file_name(&key), retention)).collect();
-        self.start_removal(manifest_key, |name| {
-            name.ends_with(PACK_FILE_EXTENSION) && !retentions.contains_key(name)
-        });
         let longest = retentions.values().copied().fold(Retention::Ordinary, Retention::max);
         retentions.insert(format_cache_file_name(manifest_key), longest);
         let (now, mut index) = (self.runtime.now(), self.index.lock());

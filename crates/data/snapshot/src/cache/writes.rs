@@ -62,6 +62,9 @@ impl ObjectCache {
         let (cache, name) = (self.clone(), format_cache_file_name(key));
         let evicted_names = {
             let mut index = self.index.lock();
+            if index.scan.is_unread(&name) {
+                return receiver;
+            }
             index.record_use(&name, offset + length);
             index.evict_entries(self.capacity_bytes)
         };

@@ -28,7 +28,6 @@ impl SnapshotEngine {
         writer: Arc<dyn PageWriter>,
     ) -> Result<Bytes, RestoreError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
-        self.shared.remove_outdated_cache_files(snapshot);
         let operation = Operation::for_class(&self.shared, IoClass::WorkingSet);
         let manifest = operation.read_manifest(snapshot, Some(geometry)).await?;
         operation.copy_snapshot(snapshot, &manifest, Some(&*writer)).await?;
@@ -40,19 +39,28 @@ impl SnapshotEngine {
         Operation::new(&self.shared).verify_snapshot(snapshot).await
     }
 
-    /// Like [`Self::verify`], but an intact copy in the cache suffices for a page of the template.
+    /// Like [`Self::verify`], but it pins a template's pack instead of reading it if the cache has it whole.
     pub async fn verify_with_cached_template(
         &self,
         snapshot: &SnapshotRef,
     ) -> Result<(), RestoreError> {
-        let (uncached, cached) =
-            (Operation::new(&self.shared), Operation::new(&self.shared).with_cache());
-        let manifest = uncached.read_manifest(snapshot, None).await?;
-        let sources = uncached.list_page_sources(snapshot, &manifest).await?;
-        let (template_sources, own_sources): (Vec<_>, Vec<_>) = (sources.into_iter())
-            .partition(|source| matches!(source.writer, SnapshotOrigin::Template { .. }));
-        uncached.copy_sources(&own_sources, None).await?;
-        cached.copy_sources(&template_sources, None).await
+        let operation = &Operation::new(&self.shared);
+        let manifest = operation.read_manifest(snapshot, None).await?;
+        let sources = operation.list_page_sources(snapshot, &manifest).await?;
+        let select_unpinned = |source: PackPages| async move {
+            let is_protected = match source.writer {
+                _ if source.pages.is_empty() => true,
+                SnapshotOrigin::Session { .. } => false,
+                _ if is_bug_planted("r30_rollback_pins_no_template") => {
+                    let cached = Operation::new(&self.shared).with_cache();
+                    cached.copy_sources(std::slice::from_ref(&source), None).await.is_ok()
+                }
+                SnapshotOrigin::Template { .. } => operation.pin_pack(&source, 0).await?,
+            };
+            Ok::<_, RestoreError>((!is_protected).then_some(source))
+        };
+        let sources = operation.run_concurrently(sources.into_iter().map(select_unpinned)).await?;
+        operation.copy_sources(&Vec::from_iter(sources.into_iter().flatten()), None).await
     }
 
     /// Like [`Self::verify`], but waits during a store outage, and reports an object that stays

@@ -83,7 +83,6 @@ impl SnapshotEngine {
         peer: Option<Arc<Peer>>,
     ) -> Result<OpenSnapshot, RestoreError> {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
-        self.shared.remove_outdated_cache_files(snapshot);
         let operation =
             Operation::for_class(&self.shared, IoClass::WorkingSet).with_peer(peer.clone());
         let mut fetch = None;

@@ -112,6 +112,11 @@ impl TemplateTable {
         true
     }
 
+    pub(super) fn count_admitted_bytes(&self) -> u64 {
+        let entries = self.entries.iter().filter(|entry| entry.is_admitted);
+        entries.map(|entry| entry.template.stored_bytes).sum()
+    }
+
     pub(super) fn is_admitted(&self, snapshot: &SnapshotRef) -> bool {
         self.find_index(snapshot).is_some_and(|index| self.entries[index].is_admitted)
     }

@@ -45,6 +45,15 @@ impl Operation<'_> {
         if !self.engine.templates.lock().admit_template(&template.snapshot, cache_bytes) {
             return Ok(());
         }
+        if !(0..template.packs.len()).all(|index| template.copy.contains_pack(index)) {
+            // Beside too many pins, the copy would evict its own packs.
+            let is_pinned =
+                |it: &&PackPages| cache.get_pin_state(&self.format_pack_key(it)).is_some();
+            let pinned_bytes =
+                template.packs.iter().filter(is_pinned).map(|it| it.pack.length()).sum();
+            let admitted_bytes = self.engine.templates.lock().count_admitted_bytes();
+            cache.make_room_beside_pins(admitted_bytes.saturating_sub(pinned_bytes)).await;
+        }
         let jobs = (0..template.packs.len()).map(|index| self.cache_pack(cache, template, index));
         self.run_concurrently(jobs).await.map(drop)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{ReadBackPlan, StoreId};
-use sandplane_runtime::{Disk, DiskSpace, File, Runtime};
+use sandplane_runtime::{Disk, DiskSpace, File, FileMetadata, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
 use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
 use sandplane_vm::Device;
@@ -57,6 +57,10 @@ impl Disk for TestDisk {
         self.runtime.sleep(delay).await;
         self.state.lock().next_open_error.take().map_or(Ok(()), Err)?;
         self.inner.open(name).await
+    }
+
+    async fn get_metadata(&self, name: &str) -> io::Result<FileMetadata> {
+        self.inner.get_metadata(name).await
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {
@@ -137,6 +141,28 @@ impl CacheFixture {
     async fn reopen_cache(&self, capacity_bytes: u64) -> Arc<ObjectCache> {
         ObjectCache::open(self.fixture.runtime.clone(), self.disk.clone(), capacity_bytes).await
     }
+
+    /// Returns the engine of a new agent that has registered in `cluster`.
+    async fn restart_engine(&self, cluster: &str) -> SnapshotEngine {
+        let (runtime, store) = (self.fixture.runtime.clone(), self.fixture.store.clone());
+        let cache = Some(self.reopen_cache(CACHE_BYTES).await);
+        SnapshotEngine::with_cache(runtime, store, cluster.parse().unwrap(), create_config(), cache)
+    }
+
+    async fn erase_sessions(&self) {
+        let engine = &self.fixture.engine;
+        engine.erase_cached_sessions(&engine.list_cached_sessions()).await;
+    }
+
+    async fn save_and_pin_session(&self, name: &str) -> Session {
+        let session = self.save_session(name).await;
+        let (snapshot, is_final, interrupted_upload) = (session.saved.clone().unwrap(), true, None);
+        let plan =
+            ReadBackPlan { snapshot, is_final, interrupted_upload, includes_own_packs: true };
+        let engine = &self.fixture.engine;
+        engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
+        session
+    }
 }
 
 #[test]
@@ -151,13 +177,13 @@ fn sessions_are_listed_and_removed_separately_after_a_restart() {
             sessions.push(host.save_session(name).await);
         }
         assert!(host.disk.inner.list_file_names().iter().all(|name| name.len() <= 255));
-        let cache = host.reopen_cache(CACHE_BYTES).await;
+        let engine = host.restart_engine("blue").await;
         for (index, session) in sessions.iter().enumerate() {
-            let mut listed = cache.list_sessions();
+            let mut listed = engine.list_cached_sessions();
             listed.sort();
             assert!(listed.iter().eq(sessions[index..].iter().map(|it| &it.name)), "{listed:?}");
             assert_eq!(host.disk.count_files(session), 5);
-            cache.remove_sessions(&listed[..1]).await;
+            engine.erase_cached_sessions(&listed[..1]).await;
         }
         assert_eq!(host.disk.inner.list_file_names(), template_files);
     });
@@ -170,7 +196,8 @@ fn lender_keeps_the_files_that_the_store_has_or_that_a_fork_has_pinned() {
         let mut child = Session { name: "child".parse().unwrap(), ..parent.clone() };
         let snapshot = host.fixture.save_session(&mut child, true).await;
         let count_after_purge = async || {
-            engine.remove_collected_cache_files(&parent.name).await.unwrap();
+            let find_roots = |_| async { Ok(Some(Vec::new())) };
+            engine.remove_collected_cache_files(&parent.name, find_roots).await.unwrap();
             host.fixture.runtime.sleep(SECOND).await;
             host.disk.count_files(&parent)
         };
@@ -188,12 +215,12 @@ fn write_that_races_a_removal_leaves_no_unlisted_file() {
     run_cache_test(async |host| {
         host.disk.state.lock().open_delay = 10 * SECOND;
         let session = host.save_session("alice").await;
-        host.cache.remove_sessions(&host.cache.list_sessions()).await;
+        host.erase_sessions().await;
         host.fixture.runtime.sleep(20 * SECOND).await;
         assert_eq!(host.disk.count_files(&session), 0);
 
         host.save_session("alice").await;
-        assert_eq!(host.cache.list_sessions(), [session.name]);
+        assert_eq!(host.fixture.engine.list_cached_sessions(), [session.name]);
     });
 }
 
@@ -202,7 +229,7 @@ fn failed_removal_is_retried() {
     run_cache_test(async |host| {
         let session = host.save_session("alice").await;
         host.disk.state.lock().is_removal_failing = true;
-        host.cache.remove_sessions(&host.cache.list_sessions()).await;
+        host.erase_sessions().await;
         assert_eq!(host.disk.count_files(&session), 5);
         host.disk.state.lock().is_removal_failing = false;
         host.cache.remove_orphaned_files().await;
@@ -227,12 +254,32 @@ fn opening_removes_files_without_an_owner_and_those_of_a_disabled_cache() {
 }
 
 #[test]
-fn files_of_other_clusters_are_removed() {
+fn other_cluster_neither_scrubs_nor_erases_the_files_of_a_session_with_the_same_id() {
     run_cache_test(async |host| {
-        let session = host.save_session("alice").await;
-        for (cluster, expected_count) in [("blue", 5), ("green", 0)] {
-            host.cache.remove_other_clusters(&cluster.parse().unwrap()).await;
-            assert_eq!(host.disk.count_files(&session), expected_count);
+        let session = host.save_and_pin_session("alice").await;
+        let engine = host.restart_engine("green").await;
+        assert_eq!(engine.list_cached_sessions(), []);
+        assert!(engine.list_due_pins(true, 100).is_empty());
+        engine.erase_cached_sessions(std::slice::from_ref(&session.name)).await;
+        assert_eq!(host.disk.count_files(&session), 5);
+        assert!(engine.may_have_pins());
+        assert_eq!(host.restart_engine("blue").await.list_due_pins(true, 100).len(), 4);
+    });
+}
+
+#[test]
+fn lender_keeps_the_files_that_the_store_has_lost_and_stores_them_again() {
+    run_cache_test(async |host| {
+        let (engine, parent) = (&host.fixture.engine, host.save_session("parent").await);
+        engine.write_challenge(1).await.unwrap();
+        assert!(engine.answer_challenge(1).await.unwrap());
+        let keys = host.fixture.store.find_keys("parent", ".pack");
+        engine.delete_objects(&keys[..3]).await.unwrap();
+        for (roots, pack_count) in [(None, 1), (Some(Vec::from_iter(parent.saved.clone())), 4)] {
+            let find_roots = |_| async { Ok(roots.clone()) };
+            engine.remove_collected_cache_files(&parent.name, find_roots).await.unwrap();
+            assert_eq!(host.disk.count_files(&parent), 5);
+            assert_eq!(host.fixture.store.find_keys("parent", ".pack").len(), pack_count);
         }
     });
 }
@@ -341,13 +388,19 @@ fn watched_file_is_evicted_last() {
 }
 
 #[test]
-fn upload_removes_the_packs_that_it_replaces() {
+fn packs_that_an_upload_replaces_stay_and_are_evicted_first() {
+    let session_bytes = measure_session_bytes();
     run_cache_test(async |host| {
         let other_session = host.save_session("alice-2").await;
         let mut session = host.save_session("alice").await;
         session.vm.write(Device::Memory, 0..3 * PAGES_PER_PACK, 2);
         host.fixture.save_session(&mut session, true).await;
         host.fixture.collect_garbage(&session).await;
+        assert_eq!(host.disk.count_files(&session), 9);
+        let kept_bytes = host.disk.get_used_bytes() - session_bytes * 2 / 3;
+        host.disk.state.lock().external_bytes = DISK_BYTES - RESERVE_BYTES - kept_bytes;
+        let watch = host.cache.clone().watch_free_space();
+        host.fixture.runtime.timeout(SECOND, watch).await.unwrap_err();
         let objects = host.fixture.engine.list_session_objects(&session.name).await.unwrap();
         let names = host.disk.inner.list_file_names();
         assert!(objects.iter().all(|object| names.contains(&format_cache_file_name(&object.key))));
@@ -404,15 +457,8 @@ fn measure_session_bytes() -> u64 {
 fn scrub_reads_only_the_pins_that_the_cache_will_evict_next() {
     run_test_with_capacity(measure_session_bytes() * 5 + 100, async |host| {
         let engine = &host.fixture.engine;
-        let save_and_pin = async |name| {
-            let snapshot = host.save_session(name).await.saved.unwrap();
-            let (is_final, interrupted_upload) = (true, None);
-            let plan =
-                ReadBackPlan { snapshot, is_final, interrupted_upload, includes_own_packs: true };
-            engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
-        };
         for name in ["a", "b", "c", "d"] {
-            save_and_pin(name).await;
+            host.save_and_pin_session(name).await;
         }
         assert!(engine.get_pinned_bytes() > host.cache.get_capacity_bytes() * 2 / 3);
         assert!(engine.list_due_pins(false, 100).is_empty());

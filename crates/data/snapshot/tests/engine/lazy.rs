@@ -363,17 +363,17 @@ fn cache_stays_within_its_capacity() {
 }
 
 #[test]
-fn restore_is_cached_only_on_the_host_that_saved_the_snapshot() {
+fn restore_downloads_only_what_another_host_has_saved() {
     run_lazy_test(async |mut host| {
         let engine = host.start_engine_with_warm_template(0).await;
         let cold_bytes = host.restore_fully(&engine).await;
         let other_engine = host.fixture.engine.clone();
-        for (uploader, is_cold) in [(&engine, false), (&other_engine, true)] {
-            host.session.vm.write(Device::Memory, 300..301, u64::from(is_cold) + 1);
+        for (uploader, is_other) in [(&engine, false), (&other_engine, true)] {
+            host.session.vm.write(Device::Memory, 300..301, u64::from(is_other) + 1);
             let snapshot = uploader.upload(host.session.create_request(true)).await.unwrap();
             host.session.record_snapshot(snapshot);
             let downloaded_bytes = host.restore_fully(&engine).await;
-            assert_eq!((downloaded_bytes >= cold_bytes, downloaded_bytes > 0), (is_cold, is_cold));
+            assert_eq!((downloaded_bytes >= cold_bytes, downloaded_bytes > 0), (false, is_other));
         }
     });
 }

@@ -14,13 +14,16 @@ use super::{Finding, Monitor, MonitorState, require};
 pub(crate) type RequiredPins = BTreeMap<String, (usize, Duration)>;
 
 impl Monitor {
-    /// Returns whether `host` would still have the pack `key` intact and pinned after a power loss.
+    /// Returns whether `host` has the pack `key` intact and pinned, and still would after a power loss. A
+    /// release is not synced, so the durable file alone can show a pin that has ended.
     fn has_durable_pin(&self, host: usize, key: &str) -> bool {
-        let name = format_cache_file_name(key);
-        let contents = self.host_disks[host - 1].read_durable_file(&name).unwrap_or_default();
-        let pack = ObjectCache::parse_pinned_file(&name, &contents).map(|(_, pack)| pack);
+        let (name, disk) = (format_cache_file_name(key), &self.host_disks[host - 1]);
         let stored = self.store.read_with_damage(key, None, None).ok();
-        pack.is_some() && pack == stored.as_deref()
+        [disk.read_durable_file(&name), disk.read_cached_file(&name)].iter().all(|contents| {
+            let pin =
+                ObjectCache::parse_pinned_file(&name, contents.as_deref().unwrap_or_default());
+            pin.is_some_and(|(_, pack)| Some(pack) == stored.as_deref())
+        })
     }
 
     /// Removes the packs that `host` has pinned from `damage`, and returns their pins.

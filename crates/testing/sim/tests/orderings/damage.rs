@@ -29,7 +29,7 @@ fn run_script(config: &ClusterConfig, expected_order: &[&str], steps: impl Async
     }
 }
 
-async fn register_template(script: &Script, memory_bytes: u64) -> Template {
+pub(crate) async fn register_template(script: &Script, memory_bytes: u64) -> Template {
     let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
     let size = VmSize { memory_bytes, disk_bytes: 4096 };
     let range = ByteRange { device: Device::Memory, offset: 0, length: memory_bytes };

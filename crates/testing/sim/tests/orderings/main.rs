@@ -19,6 +19,7 @@ mod moves;
 mod node_loss;
 mod page_faults;
 mod peers;
+mod pin_evidence;
 mod pins;
 mod pressure;
 mod quorum;

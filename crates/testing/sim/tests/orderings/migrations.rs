@@ -223,13 +223,8 @@ fn source_with_a_copy_of_the_bucket_hands_no_vm_over() {
     run_script(&create_migrating_config(), &[], async |script| {
         script.cluster.copy_store();
         script.cluster.set_wrong_store(FIRST_HOST, true);
-        // Its report starts a challenge. The snapshot is not recorded, so the request does not end.
-        let checkpoint = script.session.checkpoint(script.get_session().await.epoch);
-        futures::future::select(
-            Box::pin(checkpoint),
-            Box::pin(script.sleep(Duration::from_secs(5))),
-        )
-        .await;
+        // The new agent adopts the VM, and reports no snapshot.
+        script.sleep(Duration::from_millis(500)).await;
         let error = script.migrate().await.unwrap_err();
         assert!(error.to_string().contains("the cluster's store"), "{error}");
         script.cluster.set_wrong_store(FIRST_HOST, false);

@@ -13,9 +13,9 @@ use crate::script::{
     FIRST_HOST, LONG_DELAY, Script, TIMEOUTS, create_config, run_script, run_script_with_bug,
 };
 
-const DAMAGE: ObjectDamage = ObjectDamage::InvertedByte(2000);
+pub(crate) const DAMAGE: ObjectDamage = ObjectDamage::InvertedByte(2000);
 
-fn create_pinning_config() -> ClusterConfig {
+pub(crate) fn create_pinning_config() -> ClusterConfig {
     let mut config = create_config();
     config.engine.pins_packs = true;
     // A resume on another host must meet the damage in the store.
@@ -38,14 +38,14 @@ fn run_with_bugs(bugs: &[(&'static str, &str)], steps: impl AsyncFn(&Script)) {
 
 impl Script {
     /// Saves page 0, writes page 1, and returns the key of the pack that the next snapshot inherits.
-    async fn save_inherited_pack(&self) -> String {
+    pub(crate) async fn save_inherited_pack(&self) -> String {
         self.save_checkpoint().await;
         self.write_page(1).await;
         list_packs(self, "/sessions/").pop().unwrap()
     }
 
     /// Evicts the session after the damage of an inherited pack, and returns that pack's key.
-    async fn evict_with_damaged_pack(&self) -> String {
+    pub(crate) async fn evict_with_damaged_pack(&self) -> String {
         let key = self.save_inherited_pack().await;
         self.cluster.damage_object(&key, DAMAGE);
         self.start_eviction().await;
@@ -53,7 +53,7 @@ impl Script {
         key
     }
 
-    fn is_pinned(&self, key: &str) -> bool {
+    pub(crate) fn is_pinned(&self, key: &str) -> bool {
         let name = format_cache_file_name(key);
         let image = self.cluster.get_machine(FIRST_HOST).disk().take_image();
         image
@@ -62,16 +62,16 @@ impl Script {
             .is_some_and(|file| ObjectCache::parse_pinned_file(&name, file).is_some())
     }
 
-    fn is_damaged(&self, key: &str) -> bool {
+    pub(crate) fn is_damaged(&self, key: &str) -> bool {
         self.cluster.store().get_damage(key).is_some()
     }
 
-    async fn start_drain(&self) {
+    pub(crate) async fn start_drain(&self) {
         let host = self.client.get_host(&self.cluster.get_host_id(1)).await.unwrap();
         self.client.drain_host(&host.id, host.generation).await.unwrap();
     }
 
-    fn is_drained(&self) -> bool {
+    pub(crate) fn is_drained(&self) -> bool {
         let id = self.cluster.get_host_id(1);
         self.cluster.read_committed_state(|state| {
             state.get_host(&id).unwrap().state() == HostState::Drained

@@ -5,11 +5,11 @@ use std::time::Duration;
 use sandplane_lifecycle::{SessionId, SnapshotName};
 use sandplane_protocol::api::{CreateSession, CreateSnapshot, ForkSession, ResumeSession};
 use sandplane_protocol::guest::Device;
-use sandplane_runtime_sim::MessageAction;
+use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::host_messages::decode_reports;
 use sandplane_sim::{ClusterConfig, ClusterSimulation, Node, RunOptions};
 
-use crate::support::{RETENTION, Script, assert_result};
+use crate::support::{RETENTION, Script, assert_result, run_script_with_config};
 
 /// Forks the idle session `s`, whose first byte is 7, and deletes it. The child then saves a snapshot of
 /// its own, which takes that byte from its parent's pack.
@@ -71,6 +71,30 @@ fn import_keeps_the_packs_of_a_deleted_parent_whose_fork_it_does_not_know() {
     };
     assert_result(None, steps, Some(7));
     assert_result(Some("r35_import_forgets_lenders"), steps, None);
+}
+
+#[test]
+fn import_keeps_the_cached_packs_of_a_deleted_parent_whose_fork_it_does_not_know() {
+    let steps = async |script: &Script| {
+        script.create_idle_session(7).await;
+        let backup = script.client.export_backup().await.unwrap();
+        let child = replace_by_fork(script).await;
+        let key = script.find_key(|key| key.contains("/sessions/s/") && key.ends_with(".pack"));
+        script.cluster.damage_object(&key, ObjectDamage::InvertedByte(10));
+        script.cluster.import_backup(backup);
+        wait_for_sweeps(script).await;
+        // This asks the host for a repair.
+        script.client.verify_session(&child).await.ok();
+        read_after_rollback(script, &child).await
+    };
+    let mut config = ClusterConfig { host_count: 1, ..ClusterConfig::default() };
+    config.engine.pins_packs = true;
+    // The fork's snapshot would otherwise copy the page into a working-set pack.
+    (config.engine.working_set_bytes, config.engine.working_set_slack_bytes) = (0, 0);
+    for (planted_bug, expected) in [(None, Some(7)), (Some("r30_purge_ignores_lender_mark"), None)]
+    {
+        assert_eq!(run_script_with_config(planted_bug, config.clone(), steps), [expected; 3]);
+    }
 }
 
 #[test]

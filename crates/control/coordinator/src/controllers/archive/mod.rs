@@ -97,7 +97,7 @@ fn get_known_end(cluster: &ClusterHandle, timeline: TimelineId) -> Option<Archiv
     cluster.archive.get_end().filter(|end| end.position.timeline == timeline)
 }
 
-fn has_unarchived_commands(cluster: &ClusterHandle) -> bool {
+pub(crate) fn has_unarchived_commands(cluster: &ClusterHandle) -> bool {
     cluster.read(ClusterState::get_archived_timeline).is_some_and(|timeline| {
         let end = get_known_end(cluster, timeline);
         let commands =

@@ -14,8 +14,8 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use sandplane_lifecycle::{
-    CatalogCommand, ClusterId, Command, Integrity, IntegrityCommand, LogIndex, RecoveryCommand,
-    SessionId, SnapshotId, SnapshotRef, Template, truncate_message,
+    CatalogCommand, ClusterId, ClusterState, Command, Integrity, IntegrityCommand, LogIndex,
+    RecoveryCommand, SessionId, SnapshotId, SnapshotRef, Template, truncate_message,
 };
 use sandplane_protocol::ApiError;
 use sandplane_runtime::ObjectStore;
@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 
 use self::confirmation::{PeerReader, delegate_read, is_intact_on_peer, is_restorable};
 use self::queue::VerificationQueue;
-use self::repair::read_with_repairs;
+use self::repair::{is_saved_snapshot, read_with_repairs};
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
 
@@ -207,14 +207,15 @@ impl<'a> Verifier<'a> {
         } else if is_retry && may_reject_unreadable {
             let read =
                 || self.confirm_read(&saved.snapshot, engine.verify_readable(&saved.snapshot));
-            let result = read_with_repairs(self.cluster, read).await;
+            let is_root = |state: &_| is_saved_snapshot(state, id, &saved.snapshot);
+            let result = read_with_repairs(self.cluster, is_root, read).await;
             if let Some(template) = template {
                 // This only reports a damaged template. `result` covers the pages that the snapshot needs.
                 self.read_template(&self.engine, template, examined_index).await.ok();
             }
             result
         } else {
-            self.read_snapshot(engine, &saved.snapshot, template, examined_index).await
+            self.read_snapshot(engine, id, &saved.snapshot, template, examined_index).await
         };
         let damage = match (is_restorable(&result), result) {
             (_, Ok(())) => None,
@@ -248,6 +249,7 @@ impl<'a> Verifier<'a> {
     async fn read_snapshot(
         &self,
         engine: &SnapshotEngine,
+        id: &SessionId,
         snapshot: &SnapshotRef,
         template: Option<&Template>,
         request_index: LogIndex,
@@ -262,8 +264,11 @@ impl<'a> Verifier<'a> {
             return result;
         }
         // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
-        read_with_repairs(self.cluster, || self.confirm_read(snapshot, engine.verify(snapshot)))
-            .await
+        let is_root = |state: &_| is_saved_snapshot(state, id, snapshot);
+        read_with_repairs(self.cluster, is_root, || {
+            self.confirm_read(snapshot, engine.verify(snapshot))
+        })
+        .await
     }
 
     /// Returns the result of `own_read`, unless a peer reads `snapshot` intact.
@@ -300,8 +305,11 @@ impl<'a> Verifier<'a> {
             return Ok(());
         }
         let applied_index = self.cluster.replica.get_status().applied_index;
+        let (name, upload_id) = template.get_upload();
+        let is_root = |state: &ClusterState| !state.is_upload_abandoned(name, upload_id);
         let result =
-            read_with_repairs(self.cluster, || engine.verify_objects(&template.snapshot)).await;
+            read_with_repairs(self.cluster, is_root, || engine.verify_objects(&template.snapshot))
+                .await;
         let is_reported = self.cluster.read(|state| state.is_template_damaged(&template.name));
         match result {
             Ok(_) => _ = intact_templates.insert(template.snapshot.clone(), applied_index),

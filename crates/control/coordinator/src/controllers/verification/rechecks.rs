@@ -1,29 +1,31 @@
 //! The leader's unrequested reads of the snapshots whose recorded integrity is in doubt. One that
 //! contradicts the record requests a verification, so an unchanged result costs no command.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    Instant, Integrity, IntegrityCommand, LogIndex, Session, SessionId, SessionState, SnapshotId,
-    TemplateName,
+    Instant, Integrity, IntegrityCommand, LeaseState, LogIndex, Session, SessionId, SessionState,
+    SnapshotId, TemplateName,
 };
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Verifier;
 use super::confirmation::{delegate_read, is_restorable};
-use super::repair::read_with_repairs;
+use super::repair::{is_saved_snapshot, read_with_repairs};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// The delay between two reads of a dead session doubles from this to `sweep_interval`.
+/// The delay between two reads of a corrupt snapshot doubles from this to `sweep_interval`.
 const INITIAL_DELAY: Duration = Duration::from_secs(10);
 
 impl Verifier<'_> {
-    /// Revives the sessions whose corrupt snapshots read intact again.
+    /// Clears the mark of each corrupt snapshot that reads intact again or that a host can repair. That
+    /// revives a dead session, and ends an active one's wait for its missing pages.
     pub(crate) async fn recheck_dead_sessions(&self) {
         let (cluster, runtime) = (self.cluster, &self.cluster.runtime);
         // The time of each snapshot's next read, and the delay that led to it.
         let mut schedule = BTreeMap::<(SessionId, SnapshotId), (Instant, Duration)>::new();
+        let mut silent_hosts = BTreeSet::new();
         loop {
             runtime.sleep(POLL_INTERVAL).await;
             if !self.is_leading()
@@ -33,10 +35,32 @@ impl Verifier<'_> {
                 continue;
             }
             let state = cluster.read(Clone::clone);
-            let sessions = state.list_sessions(Some(SessionState::Dead), None, None);
+            // An idle session with a corrupt snapshot is dead.
+            let states = SessionState::ALL.iter().copied().filter(|&it| match it {
+                SessionState::Idle => false,
+                SessionState::Dead => true,
+                _ => !is_bug_planted("r20_only_dead_sessions_are_rechecked"),
+            });
+            let sessions =
+                states.flat_map(|it| state.list_sessions(Some(it), None, None)).filter(|it| {
+                    it.state() == SessionState::Dead
+                        || it.saved().is_some_and(|saved| saved.is_corrupt())
+                });
             let keys: Vec<_> =
                 sessions.filter_map(|it| Some((it.id().clone(), it.saved_id()?))).collect();
+            let silent = state.hosts().filter(|host| host.lease().state != LeaseState::Live);
+            let previous_hosts = std::mem::replace(
+                &mut silent_hosts,
+                silent.map(|host| host.id().clone()).collect(),
+            );
             drop(state);
+            // A host that returns may have the only intact copy.
+            if !previous_hosts.is_subset(&silent_hosts) {
+                let first_read = (runtime.now() + INITIAL_DELAY, INITIAL_DELAY);
+                schedule
+                    .values_mut()
+                    .for_each(|read| *read = (read.0.min(first_read.0), first_read.1));
+            }
             let previous_schedule = std::mem::take(&mut schedule);
             for key in keys {
                 let first_read = (runtime.now() + INITIAL_DELAY, INITIAL_DELAY);
@@ -107,8 +131,10 @@ impl Verifier<'_> {
         } else if saved.snapshot.manifest.is_truncated() {
             is_restorable(&self.engine.reread_manifest(&saved.snapshot).await.map(drop))
         } else {
+            let is_root = |state: &_| is_saved_snapshot(state, id, &saved.snapshot);
             is_restorable(
-                &read_with_repairs(self.cluster, || self.engine.verify(&saved.snapshot)).await,
+                &read_with_repairs(self.cluster, is_root, || self.engine.verify(&saved.snapshot))
+                    .await,
             )
         };
         let Some(is_restorable) = result else { return false };

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, future, stream};
-use sandplane_lifecycle::LeaseState;
+use sandplane_lifecycle::{ClusterState, LeaseState, SessionId, SnapshotRef};
 use sandplane_protocol::node::{HostIdentity, RepairObject};
 use sandplane_snapshot::RestoreError;
+use sandplane_testpoint::is_bug_planted;
 
 use crate::handle::ClusterHandle;
 
@@ -14,9 +15,11 @@ use crate::handle::ClusterHandle;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_REQUESTS: usize = 128;
 
-/// Repeats `read` for as long as a host repairs each object that it finds damaged.
+/// Repeats `read` for as long as a host repairs each object that it finds damaged. Once `is_root` is
+/// false, the object may be missing because it was collected, and is not stored again.
 pub(super) async fn read_with_repairs<T, F: Future<Output = Result<T, RestoreError>>>(
     cluster: &ClusterHandle,
+    is_root: impl Fn(&ClusterState) -> bool,
     read: impl Fn() -> F,
 ) -> Result<T, RestoreError> {
     let mut repaired_keys = BTreeSet::new();
@@ -25,10 +28,26 @@ pub(super) async fn read_with_repairs<T, F: Future<Output = Result<T, RestoreErr
             Err(RestoreError::Corrupt(object)) => object,
             result => return result,
         };
-        if !repaired_keys.insert(object.key.clone()) || !repair_object(cluster, &object.key).await {
+        let is_needed =
+            cluster.read(&is_root) || is_bug_planted("r16_repair_restores_collected_object");
+        if !is_needed
+            || !repaired_keys.insert(object.key.clone())
+            || !repair_object(cluster, &object.key).await
+        {
             return Err(RestoreError::Corrupt(object));
         }
     }
+}
+
+/// Returns whether `snapshot` is the saved one of the session `id`.
+pub(super) fn is_saved_snapshot(
+    state: &ClusterState,
+    id: &SessionId,
+    snapshot: &SnapshotRef,
+) -> bool {
+    state
+        .get_session(id)
+        .is_some_and(|it| it.saved().is_some_and(|saved| saved.snapshot == *snapshot))
 }
 
 /// Returns whether a host has repaired the object `key`. No replica tracks caches, so it asks them all.

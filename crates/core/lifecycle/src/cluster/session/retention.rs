@@ -29,6 +29,11 @@ impl Retention {
         &self.roots
     }
 
+    /// Returns the epoch below which no VM belongs to the session.
+    pub fn get_first_epoch(&self) -> Epoch {
+        self.first_epoch
+    }
+
     /// Returns whether an object of capture `writer` may be deleted if no root refers to it.
     ///
     /// A capture that is newer than the saved one is kept even if its VM is retired: a recovery from a

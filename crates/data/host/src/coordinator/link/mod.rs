@@ -28,8 +28,8 @@ use sandplane_lifecycle::{
     SnapshotRef, StoreId, Term, Timeouts, VmId, VmInventory, VmReport,
 };
 use sandplane_protocol::host_stream::{
-    DeletedSessions, HostMessage, HostProgress, HostReply, HostRequest, PING_INTERVAL_FACTOR,
-    RequestFailure,
+    ConfirmedStore, DeletedSessions, HostMessage, HostProgress, HostReply, HostRequest,
+    PING_INTERVAL_FACTOR, RequestFailure,
 };
 use sandplane_protocol::node::{Fenced, HostIdentity};
 use sandplane_protocol::rpc::RpcClient;
@@ -69,7 +69,7 @@ pub trait LinkHandler: Send + Sync {
     /// A heartbeat was answered with the id of the cluster's store.
     fn record_store_id(&self, _id: sandplane_lifecycle::StoreId, _is_trusted: bool) {}
     /// Returns the host's store, once the host has found a marker in it.
-    fn get_confirmed_store(&self) -> Option<sandplane_protocol::host_stream::ConfirmedStore> {
+    fn get_confirmed_store(&self) -> Option<ConfirmedStore> {
         None
     }
     /// Returns whether the host's store has the challenge with this nonce.
@@ -244,7 +244,7 @@ impl CoordinatorLink {
         }
     }
 
-    /// Asks the replica at `index`, modulo their number, which of `sessions` are deleted or unknown.
+    /// Asks the replica at `index`, modulo their number, which of `sessions` are deleted.
     pub(crate) async fn find_deleted_sessions(
         self: &Arc<Self>,
         index: usize,
@@ -269,6 +269,21 @@ impl CoordinatorLink {
             HostReply::Roots(roots) => Ok(roots),
             reply => Err(reject_reply(&reply)),
         }
+    }
+
+    /// Asks the replica that is `offset` after the current one for a challenge of the host's store.
+    pub(crate) async fn request_challenge(
+        self: &Arc<Self>,
+        offset: usize,
+        id: StoreId,
+        timeout: Duration,
+    ) -> Result<(), RequestFailure> {
+        let index = (self.state.lock().current_index + offset) % self.urls.len();
+        // Release 0cb8704b challenges any address that no replica has.
+        let store = ConfirmedStore { id, address: String::new() };
+        self.call_replica(index, HostRequest::Report(Vec::new(), Some(store)), timeout)
+            .await
+            .map(drop)
     }
 
     /// Keeps a stream open to the replica at `index`, and tests it whenever it has been silent.

@@ -1,5 +1,9 @@
 //! Reading the store's copies of pinned packs, and storing damaged objects again from the cache (R30).
 
+mod erasure;
+mod permit;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,12 +11,13 @@ use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+pub(crate) use self::permit::{Evidence, ReleasePermit};
 use crate::format::keys::parse_object_name;
 use crate::format::pack::{decode_index, verify_pack};
 use crate::format::{Hash, hash_bytes};
 use crate::io::IoClass;
 use crate::store::requests::Operation;
-use crate::{DurablePin, SnapshotEngine};
+use crate::{DurablePin, SnapshotEngine, StallError, format_cache_file_name};
 
 /// An object whose reads have failed this often while the store answered is stored again.
 const MAX_FAILED_READS: u32 = 3;
@@ -26,6 +31,12 @@ pub enum RepairError {
     /// A request has failed.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A listing has failed for too long.
+    #[error(transparent)]
+    Stall(#[from] StallError),
+    /// The store may be a copy of the cluster's.
+    #[error("the object store has not passed its challenge, or lacks the cluster marker")]
+    StoreUnproven,
     /// The store is not the cluster's.
     #[error("{}", crate::marker::MISSING_MARKER)]
     MarkerMissing,
@@ -56,9 +67,16 @@ fn extract_intact_object(id: Hash, is_pack: bool, data: Bytes) -> Option<Bytes> 
 impl SnapshotEngine {
     /// Returns whether this engine has durable pins, or can create them.
     pub fn may_keep_pins(&self) -> bool {
-        self.shared.cache.as_ref().is_some_and(|cache| {
-            cache.get_pinned_bytes() > 0 || self.shared.config.pins_packs && cache.is_enabled()
-        })
+        self.may_have_pins() || self.shared.get_pinning_cache().is_some_and(|it| it.is_enabled())
+    }
+
+    /// Returns whether the cache has a durable pin, of any cluster, or a file that it has not read.
+    pub fn may_have_pins(&self) -> bool {
+        // The scan adds a pin when it has read the file, so it is examined first.
+        self.shared
+            .cache
+            .as_ref()
+            .is_some_and(|it| !it.is_scan_complete() || it.get_pinned_bytes() > 0)
     }
 
     /// Returns the total length of the durably pinned packs.
@@ -66,12 +84,13 @@ impl SnapshotEngine {
         self.shared.cache.as_ref().map_or(0, |cache| cache.get_pinned_bytes())
     }
 
-    /// Returns up to `max_count` of the pins that need a scrub now. In a drain, all do.
+    /// Returns up to `max_count` of the pins that need a scrub now. In a drain, all of this cluster do.
     pub fn list_due_pins(&self, is_draining: bool, max_count: usize) -> Vec<DurablePin> {
         let (cache, config) = (self.shared.cache.as_ref(), &self.shared.config);
         let max_age =
             if is_draining || !config.pins_packs { Duration::ZERO } else { config.max_pin_age };
-        cache.map(|cache| cache.list_due_pins(max_age, max_count)).unwrap_or_default()
+        let is_own = |key: &str| key.split('/').nth(1) == Some(self.shared.keys.cluster.as_str());
+        cache.map(|cache| cache.list_due_pins(max_age, max_count, is_own)).unwrap_or_default()
     }
 
     /// Releases `pin` if the store's copy is intact, can be repaired, or is not needed. Otherwise the pin is
@@ -79,61 +98,81 @@ impl SnapshotEngine {
     pub async fn scrub_pin<F: Future<Output = Result<ObjectRoots, RepairError>>>(
         &self,
         pin: &DurablePin,
-        find_roots: impl FnOnce(SnapshotOrigin) -> F,
+        find_roots: impl Fn(SnapshotOrigin) -> F,
     ) -> Result<(), RepairError> {
         let Some(cache) = &self.shared.cache else { return Ok(()) };
         let mut operation = Operation::new(&self.shared);
         // Also in a drain it yields to congestion, because other hosts' frozen VMs wait for read-backs.
         operation.class = IoClass::Template;
-        match self.check_or_repair(&operation, pin, find_roots).await {
-            Ok(is_needed) => cache.release_pin(pin, is_needed).await,
-            Err(RepairError::CopyInvalid) => {
-                tracing::error!(key = pin.key, "a pack is damaged in the store and in the cache");
-                cache.release_pin(pin, true).await;
-            }
-            Err(error) => {
-                cache.record_scrub_failure(&pin.key);
-                return Err(error);
-            }
-        }
+        let result = self.check_or_repair(&operation, pin, find_roots).await;
+        let evidence = result.inspect_err(|_| cache.record_scrub_failure(&pin.key))?;
+        cache.release_files(ReleasePermit(evidence)).await;
         Ok(())
     }
 
-    /// Returns `true` once the store has the pack intact, and `false` if nothing needs it.
     async fn check_or_repair<F: Future<Output = Result<ObjectRoots, RepairError>>>(
         &self,
         operation: &Operation<'_>,
         pin: &DurablePin,
-        find_roots: impl FnOnce(SnapshotOrigin) -> F,
-    ) -> Result<bool, RepairError> {
-        let Some(writer) = self.shared.keys.parse_origin(&pin.key) else { return Ok(false) };
+        find_roots: impl Fn(SnapshotOrigin) -> F,
+    ) -> Result<Evidence, RepairError> {
+        let writer = self.shared.keys.parse_origin(&pin.key).ok_or(RepairError::RootsUnknown)?;
         let result = operation.is_stored_intact(&pin.key, pin.length).await;
-        operation.require_cluster_store().await?;
+        operation.require_proven_store().await?;
         match result {
             Ok(true) => {
                 record_coverage("pinned_pack_scrubbed");
                 self.shared.stats.lock().scrubbed_bytes += pin.length;
-                return Ok(true);
+                return Ok(Evidence::StoredIntact(pin.clone()));
             }
-            Ok(false) if is_bug_planted("r30_scrub_ignores_damage") => return Ok(true),
+            Ok(false) if is_bug_planted("r30_scrub_ignores_damage") => {
+                return Ok(Evidence::StoredIntact(pin.clone()));
+            }
             Err(error) if pin.failure_count < MAX_FAILED_READS => return Err(error.into()),
             _ => {}
         }
-        if !self.may_be_referenced(&pin.key, find_roots(writer).await?).await {
+        let references = self.find_references(&writer, find_roots).await?;
+        if references.is_some_and(|keys| !keys.contains(&pin.key)) {
             record_coverage("unneeded_pin_released");
-            return Ok(false);
+            return Ok(Evidence::Unreferenced(vec![format_cache_file_name(&pin.key)]));
         }
-        operation.store_cached_object(&pin.key).await.map(|()| true)
+        match operation.store_cached_object(&pin.key).await {
+            Ok(()) => Ok(Evidence::StoredIntact(pin.clone())),
+            Err(RepairError::CopyInvalid) => {
+                tracing::error!(key = pin.key, "a pack is damaged in the store and in the cache");
+                Ok(Evidence::CopyDamaged(pin.clone()))
+            }
+            Err(error) => Err(error),
+        }
     }
 
-    async fn may_be_referenced(&self, key: &str, roots: ObjectRoots) -> bool {
-        let Some(roots) = roots else { return true };
-        for root in &roots {
-            if self.read_references(root).await.ok().is_none_or(|keys| keys.contains(key)) {
-                return true;
+    /// Returns the keys of the session or template of `writer` to which a root refers. `None`: any may be needed.
+    async fn find_references<F: Future<Output = Result<ObjectRoots, RepairError>>>(
+        &self,
+        writer: &SnapshotOrigin,
+        find_roots: impl Fn(SnapshotOrigin) -> F,
+    ) -> Result<Option<BTreeSet<String>>, RepairError> {
+        let prefix = &self.shared.keys.format_owner_prefix(writer);
+        let read_keys = |root: SnapshotRef| async move {
+            let mut keys = self.read_references(&root).await.map_err(|_| root)?;
+            keys.retain(|key| key.starts_with(prefix));
+            Ok(keys)
+        };
+        let mut unreadable_root = None;
+        while let Some(roots) = find_roots(writer.clone()).await? {
+            // A root that was replaced meanwhile may have been collected, and its successor decides.
+            if unreadable_root.is_some_and(|root| roots.contains(&root)) {
+                break;
+            }
+            match Operation::new(&self.shared)
+                .run_concurrently(roots.into_iter().map(read_keys))
+                .await
+            {
+                Ok(keys) => return Ok(Some(keys.into_iter().flatten().collect())),
+                Err(root) => unreadable_root = Some(root),
             }
         }
-        false
+        Ok(None)
     }
 
     /// Stores the pack or manifest `key` again from the cache, for a caller that has found it damaged and
@@ -149,7 +188,13 @@ impl SnapshotEngine {
 }
 
 impl Operation<'_> {
+    async fn require_proven_store(&self) -> Result<(), RepairError> {
+        self.is_store_proven().await?.then_some(()).ok_or(RepairError::StoreUnproven)
+    }
+
+    /// Also fails if the store has lost its contents since its challenge.
     async fn require_cluster_store(&self) -> Result<(), RepairError> {
+        self.require_proven_store().await?;
         self.probe_marker().await?.then_some(()).ok_or(RepairError::MarkerMissing)
     }
 
@@ -188,6 +233,7 @@ impl Operation<'_> {
         if !self.is_stored_intact(key, length).await? {
             return Err(RepairError::StillDamaged);
         }
+        self.require_proven_store().await?;
         record_coverage("object_repaired_from_cache");
         self.engine.stats.lock().repaired_objects += 1;
         tracing::warn!(key, "a damaged object was stored again from the cache");
