@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::HttpBody;
 use futures::future::{self, Either};
 use http::{HeaderValue, header};
+use http_body_util::BodyExt;
 use sandplane_guest_agent::{CONNECT_PATH, FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
@@ -32,6 +33,8 @@ const MAX_BUFFERED_BYTES: usize = 64 << 10;
 const BUFFERING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers a restart of the host agent.
 const HOST_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The default grace period of an eviction, after which its host aborts the open requests.
+const OPEN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: usize = 8;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -140,6 +143,11 @@ impl Adapter {
             session = require_live(session)?;
         }
         if has_auto_resume(&session) && (is_resume_required || session.binding.is_none()) {
+            // The resume's epoch would abort the requests that the eviction lets finish.
+            if session.state == SessionState::Evicting {
+                let wait = self.open_requests.wait_for_state(&self.tenant, id, false);
+                self.runtime.timeout(OPEN_REQUEST_TIMEOUT, wait).await.ok();
+            }
             session = self.resume_session(id).await?;
         } else if session.binding.is_none() {
             let is_settled =
@@ -183,6 +191,7 @@ impl Adapter {
         let failure = request.extensions().get().cloned().unwrap_or_default();
         let mut request = rewrite_request(request, 0, &format!("{}{path_prefix}", binding.url))?;
         request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
+        let open_request = self.open_requests.register_call(&self.tenant, id);
         let exchange = Box::pin(self.runtime.send(request));
         let mut response = match future::select(exchange, Box::pin(self.wait_until_stopped(id)))
             .await
@@ -229,6 +238,11 @@ impl Adapter {
             );
         } else if is_http_1_0 && is_tls {
             response = require_known_length(response, &self.runtime).await?;
+        }
+        if !is_streaming_call(response.headers()) {
+            // The closure keeps the guard for as long as the body, whose size hint stays.
+            let keep_guard = move |error| (error, &open_request).0;
+            response = response.map(|body| Body::new(body.map_err(keep_guard)));
         }
         Ok(Delivery::Answered(rewrite_response(response)))
     }

@@ -20,7 +20,7 @@ mod logs;
 mod metrics;
 mod network;
 mod options;
-mod pauses;
+mod pending_calls;
 mod python;
 mod reattachment;
 mod response_length;
@@ -45,7 +45,7 @@ use crate::confirmation::PendingConfirmations;
 pub use crate::credentials::API_KEY_PREFIX;
 use crate::credentials::Credentials;
 use crate::error::E2bError;
-use crate::pauses::PendingPauses;
+use crate::pending_calls::PendingCalls;
 pub use crate::python::is_python_stream;
 use crate::session_cache::SessionCache;
 use crate::signature::SearchLimit;
@@ -60,7 +60,9 @@ struct Adapter {
     domain: String,
     sessions: SessionCache,
     confirmations: PendingConfirmations,
-    pauses: PendingPauses,
+    pauses: PendingCalls,
+    /// The guest requests that have been sent, and whose responses are neither complete nor event streams.
+    open_requests: PendingCalls,
     search_limit: Arc<SearchLimit>,
     rollback_policy: Option<RollbackPolicy>,
 }
@@ -71,7 +73,8 @@ pub struct AdapterState {
     gateway_key: Option<Token>,
     sessions: SessionCache,
     confirmations: PendingConfirmations,
-    pauses: PendingPauses,
+    pauses: PendingCalls,
+    open_requests: PendingCalls,
     rollback_policy: Option<RollbackPolicy>,
 }
 
@@ -105,6 +108,7 @@ pub fn create_router(
         sessions: state.sessions,
         confirmations: state.confirmations,
         pauses: state.pauses,
+        open_requests: state.open_requests,
         search_limit: Arc::default(),
         tenant: TenantName::default(),
         gateway_key: state.gateway_key,

@@ -175,7 +175,7 @@ pub(crate) async fn pause_sandbox(
         {
             return Err(adapter.explain_failure(&id, error).await);
         }
-        let _pause = adapter.pauses.register_pause(&adapter.tenant, &id);
+        let _pause = adapter.pauses.register_call(&adapter.tenant, &id);
         session = require_live(adapter.client.wait_for_eviction(&id, session.epoch).await?)?;
     }
     if session.rollback_required || session.resume_rolls_back {

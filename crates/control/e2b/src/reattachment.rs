@@ -33,6 +33,8 @@ const REATTACH_TIMEOUT: Duration = Duration::from_secs(20);
 /// A command without an event for this long does not delay a pause. It equals the default grace period of an
 /// eviction, so a command that races with a pause still has that long to finish.
 const IDLE_STREAM_AGE: Duration = Duration::from_secs(5);
+/// Exceeds the agent's keepalive interval, so only a stream that is cut off checks its session.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(40);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -97,6 +99,23 @@ impl Adapter {
         Ok(Response::from_parts(head, Body::from_stream(frames)))
     }
 
+    /// Completes once the session has no running guest, or another one. A host that is stopped or cut
+    /// off closes no connection.
+    async fn wait_for_replacement(&self, id: &SessionId, rollback_count: u64) {
+        loop {
+            self.runtime.sleep(SILENCE_CHECK_INTERVAL).await;
+            match self.find_session(id).await {
+                Ok(session)
+                    if session.binding.is_none() || session.rollback_count != rollback_count =>
+                {
+                    return;
+                }
+                Err(E2bError::SandboxNotFound(_)) => return,
+                _ => {}
+            }
+        }
+    }
+
     /// Asks the coordinators only once `binding` has failed, and resumes no sandbox.
     async fn acknowledge_output(
         self: Arc<Self>,
@@ -142,6 +161,7 @@ impl CommandStream {
     }
 
     /// Reads from the current connection. If a pause finds it idle, reports a cut after that pause.
+    /// It also reports one if the connection is silent and its guest has been replaced.
     async fn read_until_pause(&mut self) -> Result<Value, StreamCut> {
         let Adapter { runtime, pauses, tenant, .. } = &*self.adapter;
         let (id, idle_time) = (&self.id, self.event_time + IDLE_STREAM_AGE);
@@ -149,8 +169,10 @@ impl CommandStream {
             runtime.sleep_until(idle_time).await;
             pauses.wait_for_state(tenant, id, true).await;
         };
+        let replacement = self.adapter.wait_for_replacement(id, self.rollback_count);
+        let interruption = async { _ = select(pin!(pause), pin!(replacement)).await };
         if let Either::Left((result, _)) =
-            select(pin!(self.events.read_message()), pin!(pause)).await
+            select(pin!(self.events.read_message()), pin!(interruption)).await
         {
             if result.as_ref().is_ok_and(|message| message["event"].get("keepalive").is_none()) {
                 self.event_time = runtime.now();

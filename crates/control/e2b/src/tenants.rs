@@ -97,6 +97,7 @@ impl Adapter {
             sessions: self.sessions.with_tenant(tenant.clone()),
             confirmations: self.confirmations.clone(),
             pauses: self.pauses.clone(),
+            open_requests: self.open_requests.clone(),
             search_limit: self.search_limit.clone(),
             rollback_policy: self.rollback_policy,
             tenant,

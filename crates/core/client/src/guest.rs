@@ -48,6 +48,11 @@ impl Client {
         self.create_guest(Route::Session(SessionRoute::new(self, id)))
     }
 
+    /// Returns [`ClientConfig::guest_timeout`](crate::ClientConfig::guest_timeout).
+    pub fn get_guest_timeout(&self) -> std::time::Duration {
+        self.config.guest_timeout
+    }
+
     /// Returns a handle that sends each request exactly once, to `binding`.
     pub fn open_bound_guest(&self, binding: &Binding) -> Guest {
         self.create_guest(Route::Binding(binding.clone(), None))

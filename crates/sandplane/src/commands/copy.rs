@@ -13,9 +13,10 @@ use http::Method;
 use sandplane_client::Client;
 use sandplane_lifecycle::SessionId;
 use sandplane_runtime::{Body, Runtime};
+use tokio::io::AsyncReadExt;
 use tokio_util::io::ReaderStream;
 
-use super::guest_agent::{GuestAgent, UserArgument};
+use super::guest_agent::{GuestAgent, MAX_REPEATED_BYTES, UserArgument};
 
 const CHUNK_BYTES: usize = 64 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
@@ -60,8 +61,8 @@ pub(super) async fn copy_file(
             let is_directory = matches!(path.rsplit('/').next(), Some("" | "."));
             let path = Path::new(path);
             let path = if is_directory { path.join(get_file_name(&source)?) } else { path.into() };
+            let body = create_body(file).await.with_context(|| format!("cannot read {source}"))?;
             let agent = GuestAgent::connect(client, runtime, &id, None).await?;
-            let body = Body::from_stream(ReaderStream::with_capacity(file, CHUNK_BYTES));
             let path = format_files_path(&path.to_string_lossy(), user)?;
             agent.send_request(Method::POST, &path, body).await.map(drop)
         }
@@ -78,6 +79,17 @@ pub(super) async fn copy_file(
         }
         _ => bail!("exactly one of {source:?} and {destination:?} must be ID:PATH"),
     }
+}
+
+/// Reads a small file whole, so that its upload can be repeated after a migration.
+async fn create_body(mut file: tokio::fs::File) -> std::io::Result<Body> {
+    let mut prefix = Vec::new();
+    (&mut file).take(MAX_REPEATED_BYTES + 1).read_to_end(&mut prefix).await?;
+    if prefix.len() as u64 <= MAX_REPEATED_BYTES {
+        return Ok(prefix.into());
+    }
+    let reader = std::io::Cursor::new(prefix).chain(file);
+    Ok(Body::from_stream(ReaderStream::with_capacity(reader, CHUNK_BYTES)))
 }
 
 /// Replaces `target` only once `body` is complete. It keeps its mode, and a link to it stays one.

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::guest_agent::{GuestAgent, UserArgument};
+use super::guest_agent::{AgentRefusal, GuestAgent, UserArgument};
 use super::session::parse_label;
 use crate::output::{print_diagnostic, write_stdout};
 use crate::{CommandFailed, OutcomeUnknown};
@@ -31,6 +31,8 @@ const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
 /// The end-of-file character of a terminal.
 const CONTROL_D: u8 = 4;
+/// It ends only one read, and is lost if the shell changes the terminal's mode before that read.
+const CONTROL_D_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub(super) struct ShellArguments {
@@ -129,7 +131,7 @@ async fn run_bash(
     let body = encode_message_frame(&request).into();
     let mut request = http::Request::post("/process.Process/Start").body(body)?;
     CommandEvents::add_request_headers(request.headers_mut(), agent.runtime.random_u64());
-    let (mut head, body) = agent.exchange(request).await?.into_parts();
+    let (mut head, body) = agent.exchange_with_timeout(request).await?.into_parts();
     let (mut events, acknowledger) = CommandEvents::new(&mut head.headers, body);
     let has_input_offsets = acknowledger.is_some();
     let _acknowledgement_task = acknowledger.map(|acknowledger| {
@@ -146,8 +148,12 @@ async fn run_bash(
         .transpose()?;
     let forward_input = async {
         match process.forward_input(input).await {
-            Err(error) if error.is::<OutcomeUnknown>() => {
-                Err(error.context("lost the input of the command, which may still run"))
+            Err(error) if !error.is::<AgentRefusal>() => {
+                let cause = anyhow!(
+                    "lost the input of the command, which may still run: {}",
+                    error.root_cause()
+                );
+                Err(cause.context(OutcomeUnknown))
             }
             // A command may exit without reading its input. Its end event then decides the result.
             _ => std::future::pending().await,
@@ -269,15 +275,17 @@ impl Process {
         let (mut stdin, mut chunk, mut offset) =
             (tokio::io::stdin(), vec![0; INPUT_CHUNK_BYTES], 0);
         loop {
-            let length = match stdin.read(&mut chunk).await.context("cannot read standard input") {
+            let length = match stdin.read(&mut chunk).await {
                 // A terminal fails when it hangs up, and the signal then ends the shell.
-                Err(error) if input == Input::Pipe => return Err(error.context(OutcomeUnknown)),
+                Err(_) if input == Input::Terminal => return Ok(()),
                 result => result?,
             };
             match length {
-                0 if input == Input::Terminal => {
-                    return self.send_input(offset, &[CONTROL_D]).await;
-                }
+                0 if input == Input::Terminal => loop {
+                    self.send_input(offset, &[CONTROL_D]).await?;
+                    offset += 1;
+                    self.agent.runtime.sleep(CONTROL_D_INTERVAL).await;
+                },
                 0 => {
                     let request = self.create_request("CloseStdin", json!({}))?;
                     return self.agent.exchange_idempotent(request).await.map(drop);

@@ -1,11 +1,14 @@
 //! Streaming calls to the agent of a session's Linux guest.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow};
 use axum::body::HttpBody;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
+use futures::StreamExt;
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
 use sandplane_client::Client;
@@ -19,7 +22,7 @@ use serde_json::Value;
 use crate::OutcomeUnknown;
 
 /// Covers one chunk of a command's input.
-const MAX_REPEATED_BYTES: u64 = 128 << 10;
+pub(super) const MAX_REPEATED_BYTES: u64 = 128 << 10;
 const MAX_ATTEMPT_COUNT: usize = 12;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -32,6 +35,11 @@ pub(super) struct UserArgument {
     #[arg(long, value_name = "NAME")]
     pub(super) user: Option<String>,
 }
+
+/// The guest agent has received a request, and refused it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct AgentRefusal(String);
 
 pub(super) struct GuestAgent {
     pub(super) runtime: Runtime,
@@ -64,7 +72,35 @@ impl GuestAgent {
         body: Body,
     ) -> anyhow::Result<Body> {
         let request = http::Request::builder().method(method).uri(path).body(body)?;
-        Ok(self.exchange(request).await?.into_body())
+        Ok(self.exchange_with_timeout(request).await?.into_body())
+    }
+
+    /// Like [`Self::exchange`], but fails once the response is `guest_timeout` later than the last
+    /// chunk that was sent.
+    pub(super) async fn exchange_with_timeout(&self, request: Request) -> anyhow::Result<Response> {
+        let (timeout, is_read_only) =
+            (self.client.get_guest_timeout(), request.method() == Method::GET);
+        let progress_time = Arc::new(Mutex::new(self.runtime.now()));
+        let request = request.map(|body| {
+            if body.size_hint().exact().is_some() {
+                return body;
+            }
+            let (time, runtime) = (progress_time.clone(), self.runtime.clone());
+            Body::from_stream(
+                body.into_data_stream().inspect(move |_| *time.lock() = runtime.now()),
+            )
+        });
+        let mut exchange = pin!(self.exchange(request));
+        loop {
+            let remaining_time = timeout.saturating_sub(self.runtime.now() - *progress_time.lock());
+            if remaining_time.is_zero() {
+                let error = anyhow!("the guest has not answered within {timeout:?}; see --timeout");
+                return Err(if is_read_only { error } else { error.context(OutcomeUnknown) });
+            }
+            if let Ok(result) = self.runtime.timeout(remaining_time, &mut exchange).await {
+                return result;
+            }
+        }
     }
 
     /// Returns whether the session still has a binding to the same guest, and uses that from now on.
@@ -108,8 +144,8 @@ impl GuestAgent {
         send(data.into()).await
     }
 
-    /// Like [`Self::exchange`] for a short request that may be applied twice. Repeats it after an
-    /// unknown outcome, while its guest keeps running.
+    /// Like [`Self::exchange`] for a short request that may be applied twice. Repeats it until the
+    /// agent answers, while its guest keeps running.
     pub(super) async fn exchange_idempotent(&self, request: Request) -> anyhow::Result<Response> {
         let (head, body) = request.into_parts();
         let data = read_body(body, usize::MAX).await?;
@@ -119,7 +155,7 @@ impl GuestAgent {
             let start_time = self.runtime.now();
             let result =
                 self.exchange(Request::from_parts(head.clone(), data.clone().into())).await;
-            if !result.as_ref().is_err_and(anyhow::Error::is::<OutcomeUnknown>) {
+            if result.as_ref().err().is_none_or(anyhow::Error::is::<AgentRefusal>) {
                 return result;
             }
             // A request that waits for its command can be cut by any number of migrations.
@@ -152,9 +188,12 @@ impl GuestAgent {
             return Ok(Response::from_parts(head, body));
         }
         let bytes = read_body(body, MAX_JSON_BYTES).await.unwrap_or_default();
+        let error = anyhow!("{}: {}", head.status, String::from_utf8_lossy(&bytes));
         match serde_json::from_slice::<Value>(&bytes).unwrap_or_default()["message"].as_str() {
-            Some(message) if is_from_agent => bail!("{message}"),
-            _ => Err(mark_unknown(anyhow!("{}: {}", head.status, String::from_utf8_lossy(&bytes)))),
+            Some(message) if is_from_agent => Err(AgentRefusal(message.into()).into()),
+            // The host has refused the request.
+            _ if head.status.is_client_error() && !is_from_agent => Err(error),
+            _ => Err(mark_unknown(error)),
         }
     }
 }

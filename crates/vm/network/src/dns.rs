@@ -10,23 +10,30 @@ use simple_dns::{
     CLASS, Name, OPCODE, Packet, PacketFlag, QTYPE, Question, RCODE, ResourceRecord, TYPE,
 };
 
+use crate::dns_attempt::{Attempt, MAX_REPLY_BYTES};
 use crate::egress::Egress;
 use crate::filter::{allows_query, to_guest_address};
-use crate::{DNS_PORT, GATEWAY_ADDRESS, HostNetwork, Transport};
+use crate::{DNS_PORT, GATEWAY_ADDRESS, HostNetwork, HostSocket, Transport};
 
 pub(crate) const RESOLVER_ADDRESS: SocketAddrV4 = SocketAddrV4::new(GATEWAY_ADDRESS, DNS_PORT);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
-const MAX_ATTEMPT_COUNT: usize = 3;
+/// With more servers than this, each gets one attempt.
+const MIN_ATTEMPT_COUNT: usize = 3;
 const MAX_QUERY_BYTES: usize = 512;
-const MAX_REPLY_BYTES: u16 = 4096;
+const TRUNCATION_FLAG: u8 = 2;
+/// SERVFAIL, NOTIMP and REFUSED, after which another server may answer.
+const FAILURE_CODES: [u8; 3] = [2, 4, 5];
 const STATIC_NAME_TTL_SECONDS: u32 = 60;
 
 /// One query in progress.
 pub(crate) struct Lookup<S> {
     /// Has one question.
     query: Packet<'static>,
-    /// The socket of each attempt that has not failed. A late reply to an earlier one counts too.
-    sockets: Vec<S>,
+    /// Each attempt that has not failed. A late reply to an earlier one counts too.
+    attempts: Vec<Attempt<S>>,
+    transport: Transport,
+    /// A truncated reply is not returned, and the query is repeated over TCP.
+    needs_complete_reply: bool,
     attempt_count: usize,
     retry_time: Instant,
 }
@@ -36,7 +43,14 @@ impl<S> Lookup<S> {
         let mut query = Packet::new_query(id);
         query.set_flags(PacketFlag::RECURSION_DESIRED);
         query.questions.push(question);
-        Self { query, sockets: Vec::new(), attempt_count: 0, retry_time: Instant::default() }
+        Self {
+            query,
+            attempts: Vec::new(),
+            transport: Transport::Udp,
+            needs_complete_reply: false,
+            attempt_count: 0,
+            retry_time: Instant::default(),
+        }
     }
 
     /// Takes only the id, the question and the reply size from a guest's query, so that no other
@@ -60,37 +74,51 @@ impl<S> Lookup<S> {
     pub(crate) fn from_name(id: u16, name: &DomainName) -> Self {
         let name = Name::new_unchecked(name.as_str()).into_owned();
         Self::new(id, Question::new(name, TYPE::A.into(), CLASS::IN.into(), false))
+            .require_complete_reply()
+    }
+
+    pub(crate) fn require_complete_reply(self) -> Self {
+        Self { needs_complete_reply: true, ..self }
     }
 
     /// Returns the reply once there is one. It can report a failure.
     pub(crate) fn poll_reply<H: HostNetwork<Socket = S>>(
         &mut self,
         egress: &mut Egress<H>,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Vec<u8>>
+    where
+        S: HostSocket,
+    {
         if let Some(reply) = self.answer_locally(egress).or_else(|| self.receive_reply(egress)) {
+            if let Some(name) = self.parse_name() {
+                egress.resolutions.record_addresses(name, &parse_addresses(&reply));
+            }
             return Some(reply);
         }
-        while self.sockets.is_empty() || egress.poll_deadline(self.retry_time) {
-            if self.attempt_count == MAX_ATTEMPT_COUNT {
+        while self.attempts.is_empty() || egress.poll_deadline(self.retry_time) {
+            if self.attempt_count >= MIN_ATTEMPT_COUNT.max(egress.settings.dns_servers.len()) {
                 return Some(self.encode_reply(RCODE::ServerFailure, &[]));
             }
             // An attempt that waits for bandwidth does not count.
-            let socket = self.send_query(egress).transpose()?;
-            self.sockets.extend(socket);
+            let attempt = self.start_attempt(egress).transpose()?;
+            self.attempts.extend(attempt);
             self.attempt_count += 1;
             self.retry_time = egress.now() + ATTEMPT_TIMEOUT;
         }
         None
     }
 
-    fn answer_locally<H>(&self, egress: &Egress<H>) -> Option<Vec<u8>> {
-        let Question { qname, qtype, .. } = &self.query.questions[0];
+    fn parse_name(&self) -> Option<DomainName> {
         // A dot inside a label would make the policy see another name than the server does.
-        let labels = qname
+        let labels = self.query.questions[0]
+            .qname
             .as_bytes()
             .map(|label| str::from_utf8(label).ok().filter(|text| !text.contains('.')));
-        let labels: Option<Vec<_>> = labels.collect();
-        let name = labels.and_then(|labels| labels.join(".").parse::<DomainName>().ok());
+        labels.collect::<Option<Vec<_>>>()?.join(".").parse().ok()
+    }
+
+    fn answer_locally<H>(&self, egress: &Egress<H>) -> Option<Vec<u8>> {
+        let (name, qtype) = (self.parse_name(), &self.query.questions[0].qtype);
         if !allows_query(&egress.policy, name.as_ref()) {
             return Some(self.encode_reply(RCODE::NameError, &[]));
         }
@@ -112,30 +140,39 @@ impl<S> Lookup<S> {
         }
     }
 
-    fn send_query<H: HostNetwork<Socket = S>>(
+    fn start_attempt<H: HostNetwork<Socket = S>>(
         &self,
         egress: &mut Egress<H>,
-    ) -> io::Result<Option<S>> {
+    ) -> io::Result<Option<Attempt<S>>>
+    where
+        S: HostSocket,
+    {
         let query = self.query.build_bytes_vec().map_err(io::Error::other)?;
-        let mut socket = egress.connect_dns_server(Transport::Udp, self.attempt_count)?;
-        Ok(egress.send(Transport::Udp, &mut socket, &query)?.map(|_| socket))
+        Attempt::start(egress, self.transport, self.attempt_count, &query)
     }
 
     fn receive_reply<H: HostNetwork<Socket = S>>(
         &mut self,
         egress: &mut Egress<H>,
-    ) -> Option<Vec<u8>> {
-        let (mut buffer, mut reply) = ([0; MAX_REPLY_BYTES as usize], None);
-        let id = self.query.id().to_be_bytes();
-        self.sockets.retain_mut(|socket| {
-            match egress.receive(Transport::Udp, socket, &mut buffer) {
-                Ok(Some(length)) if buffer[..length].starts_with(&id) => {
-                    reply = Some(buffer[..length].to_vec());
-                    false
-                }
-                result => matches!(result, Ok(None)),
+    ) -> Option<Vec<u8>>
+    where
+        S: HostSocket,
+    {
+        let (id, mut reply) = (self.query.id().to_be_bytes(), None);
+        let is_failure =
+            |it: &[u8]| it.get(3).is_some_and(|it| FAILURE_CODES.contains(&(it & 0xf)));
+        self.attempts.retain_mut(|attempt| match attempt.poll_message(egress) {
+            Ok(Some(message)) if message.starts_with(&id) && !is_failure(&message) => {
+                reply = Some(message);
+                false
             }
+            result => matches!(result, Ok(None)),
         });
+        let is_truncated = reply.as_ref()?.get(2).is_some_and(|it| it & TRUNCATION_FLAG != 0);
+        if is_truncated && self.needs_complete_reply && self.transport == Transport::Udp {
+            (self.attempts, self.attempt_count, self.transport) = (Vec::new(), 0, Transport::Tcp);
+            return None;
+        }
         reply
     }
 

@@ -8,6 +8,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::filter::{is_reachable, to_host_address};
 use crate::host::ignore_would_block;
+use crate::resolutions::Resolutions;
 use crate::token_bucket::TokenBucket;
 use crate::{GatewaySettings, HostNetwork, HostSocket, Transport};
 
@@ -19,6 +20,7 @@ pub(crate) struct Egress<H> {
     pub(crate) settings: GatewaySettings,
     pub(crate) policy: NetworkPolicy,
     pub(crate) lease_deadline: Instant,
+    pub(crate) resolutions: Resolutions,
     upload_bucket: TokenBucket,
     download_bucket: TokenBucket,
     poll_time: Option<Instant>,
@@ -30,6 +32,7 @@ impl<H: HostNetwork> Egress<H> {
             host,
             policy: NetworkPolicy::CLOSED,
             lease_deadline: Instant::default(),
+            resolutions: Resolutions::default(),
             upload_bucket: TokenBucket::new(settings.bytes_per_second),
             download_bucket: TokenBucket::new(settings.bytes_per_second),
             settings,

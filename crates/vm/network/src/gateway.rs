@@ -59,14 +59,27 @@ impl<H: HostNetwork> Gateway<H> {
             Some(GuestFrame::Udp { key, payload }) => {
                 self.udp_flows.send_datagram(&mut self.egress, key, payload);
             }
-            Some(GuestFrame::Tcp { key, is_syn, packet }) => match self.tcp_flows.get(&key) {
-                Some(flow) => flow.receive_packet(&mut self.link, now, packet),
-                None if is_syn && self.tcp_flows.len() < self.egress.settings.max_connections => {
+            Some(GuestFrame::Tcp { key, is_syn, packet }) => {
+                if let Some(flow) = self.tcp_flows.get_mut(&key) {
+                    flow.receive_packet(&mut self.link, now, packet);
+                } else if is_syn && self.admit_connection(now) {
                     self.tcp_flows.insert(key, TcpFlow::new(now, key.destination, packet));
+                } else {
+                    self.link.receive_packet(now, packet);
                 }
-                None => self.link.receive_packet(now, packet),
-            },
+            }
         }
+    }
+
+    /// Returns whether one more flow fits. At the limit it drops the oldest abandoned connect.
+    fn admit_connection(&mut self, now: Instant) -> bool {
+        if self.tcp_flows.len() < self.egress.settings.max_connections {
+            return true;
+        }
+        let flows = self.tcp_flows.iter();
+        let oldest =
+            flows.filter_map(|(&key, flow)| Some((flow.get_abandoned_syn_time(now)?, key))).min();
+        oldest.and_then(|(_, key)| self.tcp_flows.remove(&key)).is_some()
     }
 
     /// Moves data in both directions, and returns the latest time for the next call.

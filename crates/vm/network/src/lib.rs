@@ -11,12 +11,15 @@
 //! [`run_gateway_process`] runs it on real sockets.
 
 mod dns;
+mod dns_attempt;
+mod dns_stream;
 mod egress;
 mod filter;
 mod gateway;
 mod host;
 mod link;
 mod process;
+mod resolutions;
 mod server_name;
 mod settings;
 mod tcp;

@@ -12,8 +12,9 @@ use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{Socket, SocketBuffer, State};
 
 use crate::dns::{Lookup, RESOLVER_ADDRESS, parse_addresses};
+use crate::dns_stream::DnsStream;
 use crate::egress::Egress;
-use crate::filter::{ServerName, Verdict, allows_query, check_connection};
+use crate::filter::{ServerName, Verdict, check_connection};
 use crate::host::ignore_would_block;
 use crate::link::{Link, split_final_segment};
 use crate::server_name::{MAX_PREFIX_BYTES, parse_server_name};
@@ -21,8 +22,11 @@ use crate::{HostNetwork, HostSocket, Transport};
 
 /// The size of each direction's buffer.
 const BUFFER_BYTES: usize = 128 << 10;
-/// Limit on the time until a connection is open, and until a failed one is reset.
+/// Limit on the time until a connection is open, until a failed one is reset, and between two
+/// queries to the DNS server.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A guest that has not repeated its SYN for this long may have given up, which it does not announce.
+const ABANDONED_SYN_AGE: Duration = Duration::from_secs(3);
 /// No event reports that a peer has acknowledged the last bytes.
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Probes find a half-closed connection that the guest has discarded.
@@ -39,6 +43,8 @@ enum HostEnd<S> {
     /// The policy has yet to allow the connection.
     Unchecked,
     Resolving(DomainName, Box<Lookup<S>>),
+    /// The connection is to the gateway's own DNS server.
+    Answering(Box<DnsStream<S>>),
     Connecting(S),
     Open {
         socket: S,
@@ -61,6 +67,9 @@ pub(crate) struct TcpFlow<H: HostNetwork> {
     /// The address that the guest has named, until a name is resolved to another.
     destination: SocketAddrV4,
     name: ServerName,
+    /// What the guest has sent while `name` is unread. A later policy can need the name.
+    prefix: Vec<u8>,
+    last_packet_time: Instant,
     /// When a state that carries no data times out.
     deadline: Instant,
 }
@@ -72,12 +81,22 @@ impl<H: HostNetwork> TcpFlow<H> {
             host: HostEnd::Unchecked,
             destination,
             name: ServerName::Unread,
+            prefix: Vec::new(),
+            last_packet_time: now,
             deadline: now + TRANSITION_TIMEOUT,
         }
     }
 
-    /// Ignores the repetitions of an unanswered SYN.
-    pub(crate) fn receive_packet(&self, link: &mut Link, now: Instant, packet: &[u8]) {
+    /// Returns the time of the latest SYN, if it is unanswered and old. The flow can then be dropped,
+    /// because a further SYN would create it again.
+    pub(crate) fn get_abandoned_syn_time(&self, now: Instant) -> Option<Instant> {
+        let is_old = self.last_packet_time + ABANDONED_SYN_AGE <= now;
+        (is_old && matches!(self.guest, GuestEnd::Pending(_))).then_some(self.last_packet_time)
+    }
+
+    /// Does not answer the repetitions of an unanswered SYN.
+    pub(crate) fn receive_packet(&mut self, link: &mut Link, now: Instant, packet: &[u8]) {
+        self.last_packet_time = now;
         let GuestEnd::Accepted(handle) = self.guest else { return };
         match split_final_segment(packet) {
             Some(parts) => parts.iter().for_each(|part| link.receive_packet(now, part)),
@@ -121,11 +140,21 @@ impl<H: HostNetwork> TcpFlow<H> {
     }
 
     fn check_policy(&self, policy: &NetworkPolicy) -> Verdict {
-        match self.destination {
-            // The queries in a stream are not read.
-            RESOLVER_ADDRESS if allows_query(policy, None) => Verdict::Allow,
-            RESOLVER_ADDRESS => Verdict::Refuse,
-            destination => check_connection(policy, destination, &self.name),
+        check_connection(policy, self.destination, &self.name)
+    }
+
+    /// Learns the name of an open connection, as if the policy had required it.
+    fn update_name(&mut self, egress: &Egress<H>, previous_prefix_bytes: usize) {
+        if self.prefix.len() > previous_prefix_bytes {
+            self.name = parse_server_name(&self.prefix);
+            if self.name != ServerName::Unread {
+                self.prefix = Vec::new();
+            }
+        }
+        if let ServerName::Claimed(name) = &self.name
+            && egress.resolutions.contains_address(name, *self.destination.ip())
+        {
+            self.name = ServerName::Resolved(name.clone());
         }
     }
 
@@ -165,7 +194,18 @@ impl<H: HostNetwork> TcpFlow<H> {
         egress: &mut Egress<H>,
     ) -> io::Result<HostEnd<H::Socket>> {
         Ok(match state {
+            HostEnd::Unchecked if self.destination == RESOLVER_ADDRESS => {
+                self.accept_guest(link, egress.now())?;
+                HostEnd::Answering(Box::new(DnsStream::new()))
+            }
             HostEnd::Unchecked => self.start_connection(link, egress)?,
+            HostEnd::Answering(mut stream) => {
+                let guest = self.get_guest_socket(link).ok_or(ErrorKind::NotConnected)?;
+                if stream.answer_queries(guest, egress)? {
+                    self.deadline = egress.now() + TRANSITION_TIMEOUT;
+                }
+                if guest.is_open() { HostEnd::Answering(stream) } else { HostEnd::Closed }
+            }
             HostEnd::Resolving(name, mut lookup) => {
                 let Some(reply) = lookup.poll_reply(egress) else {
                     return Ok(HostEnd::Resolving(name, lookup));
@@ -187,7 +227,11 @@ impl<H: HostNetwork> TcpFlow<H> {
             HostEnd::Open { mut socket, is_shut_down } => {
                 let guest = self.get_guest_socket(link).ok_or(ErrorKind::NotConnected)?;
                 copy_to_guest(egress, &mut socket, guest)?;
-                let is_shut_down = is_shut_down || copy_to_host(egress, guest, &mut socket)?;
+                let prefix_bytes = self.prefix.len();
+                let prefix = (self.name == ServerName::Unread).then_some(&mut self.prefix);
+                let is_shut_down =
+                    is_shut_down || copy_to_host(egress, guest, &mut socket, prefix)?;
+                self.update_name(egress, prefix_bytes);
                 if is_shut_down && !guest.is_open() {
                     HostEnd::Flushing(socket)
                 } else if guest.state() == State::TimeWait {
@@ -244,10 +288,9 @@ impl<H: HostNetwork> TcpFlow<H> {
                 let lookup = Lookup::from_name(egress.now().as_nanos() as u16, &name);
                 HostEnd::Resolving(name, Box::new(lookup))
             }
-            Verdict::Allow => HostEnd::Connecting(match self.destination {
-                RESOLVER_ADDRESS => egress.connect_dns_server(Transport::Tcp, 0)?,
-                destination => egress.connect(Transport::Tcp, destination)?,
-            }),
+            Verdict::Allow => {
+                HostEnd::Connecting(egress.connect(Transport::Tcp, self.destination)?)
+            }
         })
     }
 
@@ -291,16 +334,24 @@ fn copy_to_guest<H: HostNetwork>(
     Ok(())
 }
 
-/// Returns whether the guest's stream has ended. Fails if the guest has reset it.
+/// Returns whether the guest's stream has ended. Fails if the guest has reset it. The stream's first
+/// bytes are also added to `prefix`.
 fn copy_to_host<H: HostNetwork>(
     egress: &mut Egress<H>,
     guest: &mut Socket<'_>,
     socket: &mut H::Socket,
+    mut prefix: Option<&mut Vec<u8>>,
 ) -> io::Result<bool> {
     while guest.state() != State::SynReceived {
         let send_data = |data: &mut [u8]| match data {
             [] => (0, Ok(None)),
-            data => count_bytes(egress.send(Transport::Tcp, socket, data)),
+            data => {
+                let (length, result) = count_bytes(egress.send(Transport::Tcp, socket, data));
+                if let Some(prefix) = &mut prefix {
+                    prefix.extend(&data[..length.min(MAX_PREFIX_BYTES - prefix.len())]);
+                }
+                (length, result)
+            }
         };
         match guest.recv(send_data) {
             Ok(Ok(Some(_))) => {}

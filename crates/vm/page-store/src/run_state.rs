@@ -43,6 +43,8 @@ struct State {
     latest_instance: DriverInstance,
     run: Option<Run>,
     ended_run_count: u64,
+    /// The latest run that was ended by a later instance than had started it.
+    adopted_run_number: Option<u64>,
 }
 
 /// The run state of one VM, which starts frozen.
@@ -76,6 +78,12 @@ impl RunState {
     /// Returns whether the last of `run` and `freeze` was not `run`.
     pub fn is_frozen(&self) -> bool {
         self.state.lock().run.is_none()
+    }
+
+    /// Returns whether run `number` has ended because a later instance adopted the VM, and no
+    /// further run has ended since.
+    pub fn was_run_adopted(&self, number: u64) -> bool {
+        self.state.lock().adopted_run_number == Some(number)
     }
 
     /// Returns whether the VM has exited.
@@ -127,11 +135,11 @@ impl RunState {
     /// Freezes the VM, and returns whether it was in a run.
     pub(crate) fn end_run(&self) -> bool {
         let mut state = self.state.lock();
-        let was_running = state.run.take().is_some();
-        if was_running {
-            state.ended_run_count += 1;
-            self.run_ended.notify_waiters();
-        }
-        was_running
+        let Some(run) = state.run.take() else { return false };
+        state.adopted_run_number =
+            (run.instance != state.latest_instance).then_some(state.ended_run_count);
+        state.ended_run_count += 1;
+        self.run_ended.notify_waiters();
+        true
     }
 }

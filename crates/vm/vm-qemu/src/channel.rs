@@ -70,9 +70,9 @@ impl Ports {
         }
     }
 
-    /// Sets the guest's clock, and starts `handshake` if there is one. Each run has a new gateway.
-    pub(crate) fn send_message(&self, handshake: Option<Handshake>) {
-        self.send_fields(handshake, handshake.and(self.network.as_ref()).map(|_| NETWORK_CONFIG));
+    /// Sets the guest's clock.
+    pub(crate) fn send_time(&self) {
+        self.send_fields(None, None);
     }
 
     /// Makes the guest end the connections of a gateway that has failed.
@@ -115,13 +115,15 @@ pub(crate) struct StreamOpener {
 }
 
 impl Channel {
-    /// Starts the handshake. The ports must hold no input of an earlier channel.
-    pub(crate) fn open(ports: Arc<Ports>) -> io::Result<Self> {
+    /// Starts the handshake. The ports must hold no input of an earlier channel. With
+    /// `has_new_gateway`, the guest configures its network card and ends its connections.
+    pub(crate) fn open(ports: Arc<Ports>, has_new_gateway: bool) -> io::Result<Self> {
         let mut handshake = Handshake { nonce: Default::default(), entropy: Default::default() };
         getrandom::fill(&mut handshake.nonce).map_err(io::Error::other)?;
         getrandom::fill(&mut handshake.entropy).map_err(io::Error::other)?;
         ports.is_handshake_pending.store(true, Ordering::SeqCst);
-        ports.send_message(Some(handshake));
+        let network = (has_new_gateway && ports.network.is_some()).then_some(NETWORK_CONFIG);
+        ports.send_fields(Some(handshake), network);
         let (sender, requests) = mpsc::channel(1);
         let task = tokio::spawn(run_connection(ports, handshake, requests));
         Ok(Self { opener: StreamOpener::new(sender), _task: AbortOnDropHandle::new(task) })
@@ -169,7 +171,7 @@ async fn run_connection(
         ports.has_guest_answered.store(true, Ordering::SeqCst);
         ports.is_handshake_pending.store(false, Ordering::SeqCst);
         // Page faults may have delayed the first message.
-        ports.send_message(None);
+        ports.send_time();
         stream.write_all(&handshake.nonce).await?;
         let mut connection = create_connection(stream, yamux::Mode::Client);
         let mut waiting = None;

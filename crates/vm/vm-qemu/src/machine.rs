@@ -239,7 +239,7 @@ impl Machine {
         match self.query_status().await?.as_str() {
             Some("io-error") => {
                 self.execute("cont", json!({})).await?;
-                self.ports.send_message(None);
+                self.ports.send_time();
                 return Ok(GuestCondition::Blocked);
             }
             Some("suspended") => self.wake_guest().await,

@@ -2,11 +2,12 @@
 
 use std::net::Ipv4Addr;
 
-use sandplane_network::GatewaySettings;
+use sandplane_network::{GatewaySettings, Transport};
+use serde_json::json;
 use simple_dns::rdata::RData;
 use simple_dns::{CLASS, Name, Packet, Question, RCODE, ResourceRecord, TYPE};
 
-use crate::fixture::StreamEnd::Reset;
+use crate::fixture::StreamEnd::{Finished, Reset};
 use crate::fixture::*;
 use crate::host::Peer;
 
@@ -46,6 +47,10 @@ fn answer_query(server: &Peer, address: &str) -> String {
     name.to_string()
 }
 
+fn add_length(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes(), message].concat()
+}
+
 fn encode_request(host: &str) -> Vec<u8> {
     format!("GET / HTTP/1.1\r\nhost: {host}\r\n\r\n").into_bytes()
 }
@@ -81,9 +86,82 @@ fn static_and_refused_names_are_not_forwarded() {
         fixture.send_datagram(1024, RESOLVER, &query);
         assert_eq!(wait_for_reply(&mut fixture), expected);
     }
-    fixture.connect(RESOLVER, &[]);
-    assert_eq!(fixture.wait_for_end(0), Reset);
+    fixture.connect(RESOLVER, &add_length(&encode_query("data.test", TYPE::A)));
+    fixture.connections[0].is_finished = true;
+    assert_eq!(fixture.wait_for_end(0), Finished);
+    let reply = Packet::parse(&fixture.connections[0].received[2..]).unwrap();
+    assert_eq!(reply.rcode(), RCODE::NameError);
+    fixture.connect(RESOLVER, &add_length(b"no query"));
+    assert_eq!(fixture.wait_for_end(1), Reset);
     assert_eq!(fixture.list_peer_addresses(), [""; 0]);
+}
+
+#[test]
+fn query_goes_to_the_next_server_after_a_failure() {
+    let dns_servers = Vec::from_iter((1..=4).map(|index| parse(&format!("10.0.0.{index}:53"))));
+    let mut fixture = Fixture::new(GatewaySettings { dns_servers, ..GatewaySettings::default() });
+    fixture.send_datagram(1024, RESOLVER, &encode_query("git.example", TYPE::A));
+    for (index, code) in [2, 4, 5].into_iter().enumerate() {
+        let server = fixture.wait_for_peer(index);
+        answer_query(&server, "203.0.113.9");
+        server.state.borrow_mut().unsent[3] |= code;
+    }
+    answer_query(&fixture.wait_for_peer(3), "203.0.113.1");
+    assert_eq!(wait_for_reply(&mut fixture), (RCODE::NoError, vec![parse("203.0.113.1")]));
+    assert_eq!(fixture.list_peer_addresses()[3], "10.0.0.4:53");
+}
+
+#[test]
+fn truncated_reply_is_repeated_over_tcp_for_a_stream_and_for_the_policy() {
+    let query = add_length(&encode_query("git.example", TYPE::A));
+    for (address, data) in [(RESOLVER, query), (SERVER, encode_request("git.example"))] {
+        let mut fixture = Fixture::default();
+        fixture.gateway.set_policy(allow_only(&["git.example"]));
+        fixture.connect(address, &data);
+        let server = fixture.wait_for_peer(0);
+        answer_query(&server, "203.0.113.9");
+        server.state.borrow_mut().unsent[2] |= 2;
+        let server = fixture.wait_for_peer(1);
+        fixture.run_until(|_| !server.state.borrow().received.is_empty());
+        assert_eq!(server.transport, Transport::Tcp);
+        server.state.borrow_mut().received.drain(..2);
+        answer_query(&server, "203.0.113.1");
+        let reply = add_length(server.state.borrow_mut().unsent.make_contiguous());
+        server.state.borrow_mut().unsent = reply.clone().into();
+        match address {
+            RESOLVER => _ = fixture.run_until(|it| it.connections[0].received == reply),
+            _ => assert_eq!(fixture.wait_for_peer(2).address, parse(SERVER)),
+        }
+    }
+}
+
+#[test]
+fn new_policy_with_domains_keeps_the_open_connections_that_it_allows() {
+    let deny_name = |name| serde_json::from_value(json!({ "deny_out": [name] })).unwrap();
+    // The second connection claims the name for an address that the name does not have.
+    for (policy, expected_resets) in [
+        (deny_name("pip.example"), [false, false]),
+        (deny_name("git.example"), [true, true]),
+        (allow_only(&["git.example"]), [false, true]),
+        (allow_only(&["pip.example"]), [true, true]),
+    ] {
+        let mut fixture = Fixture::default();
+        fixture.send_datagram(1024, RESOLVER, &encode_query("git.example", TYPE::A));
+        answer_query(&fixture.wait_for_peer(0), "203.0.113.1");
+        wait_for_reply(&mut fixture);
+        let request = encode_request("git.example");
+        for address in [SERVER, "203.0.113.2:80"] {
+            let index = fixture.connect(address, &request[..20]);
+            fixture.run_steps(20);
+            fixture.connections[index].unsent.extend(&request[20..]);
+            fixture.run_steps(20);
+        }
+        fixture.gateway.set_policy(policy);
+        assert_eq!(
+            [1, 2].map(|it| fixture.get_peer(it).state.borrow().is_dropped),
+            expected_resets
+        );
+    }
 }
 
 #[test]

@@ -21,6 +21,30 @@ fn connection_above_the_limit_is_refused_until_another_ends() {
 }
 
 #[test]
+fn abandoned_connect_does_not_count_against_the_limit() {
+    let mut fixture =
+        Fixture::new(GatewaySettings { max_connections: 2, ..GatewaySettings::default() });
+    let peers = [false, true].map(|is_stalled| {
+        let index = fixture.connect(SERVER, &[]);
+        let peer = fixture.wait_for_peer(index);
+        peer.state.borrow_mut().is_stalled = is_stalled;
+        peer
+    });
+    fixture.run_steps(20);
+    // Linux sends no reset for a connect that it gives up.
+    fixture.reset_connection(1);
+    fixture.loss_probability = 1.0;
+    fixture.run_steps(4000);
+    fixture.loss_probability = 0.0;
+    fixture.connect(SERVER, &[]);
+    fixture.run_until(|fixture| {
+        fixture.connections[2].was_established || fixture.connections[2].end.is_some()
+    });
+    assert_eq!(peers.map(|peer| peer.state.borrow().is_dropped), [false, true]);
+    assert!(fixture.connections[2].was_established);
+}
+
+#[test]
 fn datagrams_and_queries_hold_a_bounded_number_of_sockets() {
     let mut fixture = Fixture::default();
     for port in 1..1000 {

@@ -283,15 +283,17 @@ impl Controller {
             state.run = None;
             machine.ports.iter().for_each(|port| port.discard_bytes());
         }
+        let has_new_gateway =
+            !is_same_run && !self.gateway.has_inherited_gateway(&machine.ports).await;
         self.has_unflushed_changes.store(true, SeqCst);
         machine.resume().await?;
         (state.resumed_at, state.saved_stream) = (Some(Instant::now()), None);
         if is_same_run {
             // The guest's clock stood still during the capture.
-            machine.ports.send_message(None);
+            machine.ports.send_time();
         } else {
             self.gateway.set_ports(machine.ports.clone());
-            let channel = Channel::open(machine.ports.clone())?;
+            let channel = Channel::open(machine.ports.clone(), has_new_gateway)?;
             self.current_run.send_replace(Some((number, channel.opener.clone())));
             state.run = Some((number, channel));
         }

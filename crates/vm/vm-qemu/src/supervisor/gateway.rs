@@ -3,6 +3,9 @@
 //! It starts at the first frame of a run, so a resume does not wait for it and an idle guest has none. It
 //! is killed when that run ends, which resets its connections. It also knows the lease's deadline, and
 //! so needs no supervisor to stop sending.
+//!
+//! A restarted agent ends the run of each VM that it adopts. The gateway then continues until its
+//! deadline, and the next run inherits it.
 
 use std::ffi::OsString;
 use std::io;
@@ -44,6 +47,8 @@ struct GatewayProcess {
     ports: Arc<Ports>,
     run_number: u64,
     lease_deadline: Instant,
+    /// It has connections from before an adoption.
+    is_inherited: bool,
 }
 
 struct State {
@@ -101,7 +106,16 @@ impl GatewaySupervisor {
         let Some(process) = &mut state.process else { return };
         let is_attached =
             self.ports.borrow().iter().all(|ports| Arc::ptr_eq(ports, &process.ports));
-        match self.vm.run.get_run(read_boot_clock()) {
+        let now = read_boot_clock();
+        let run = self.vm.run.get_run(now);
+        if is_attached
+            && now < process.lease_deadline
+            && self.vm.run.was_run_adopted(process.run_number)
+        {
+            let Some((number, _)) = run else { return };
+            (process.run_number, process.is_inherited) = (number, true);
+        }
+        match run {
             Some((number, deadline)) if number == process.run_number && is_attached => {
                 if process.renew_lease(deadline).await.is_err() {
                     state.kill_failed_process().await;
@@ -110,6 +124,13 @@ impl GatewaySupervisor {
             // The next run tells the guest that its connections have ended.
             _ => drop(state.kill_process().await),
         }
+    }
+
+    /// Returns whether the current run has inherited a gateway for `ports`.
+    pub(super) async fn has_inherited_gateway(&self, ports: &Arc<Ports>) -> bool {
+        self.follow_run().await;
+        let process = &self.state.lock().await.process;
+        process.as_ref().is_some_and(|it| it.is_inherited && Arc::ptr_eq(ports, &it.ports))
     }
 
     async fn follow_ports(self: Arc<Self>) {
@@ -208,6 +229,7 @@ impl GatewayProcess {
             ports,
             run_number,
             lease_deadline: Instant::default(),
+            is_inherited: false,
         })
     }
 

@@ -300,6 +300,33 @@ async fn connections_end_with_their_gateway_policy_or_lease() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs QEMU; .ci/qemu runs it"]
+async fn connections_survive_an_adoption_within_the_lease() {
+    let machine = QemuMachine::<false>::default();
+    let network = Network::start(&machine, &[]).await;
+    let mut stream =
+        network.start_reader(&*network.start_vm(get_template().await, 1).await, 4).await;
+    let driver = machine.open_qemu_driver().await;
+    grant_lease(&*driver, PERIOD);
+    let vm = adopt_vm(&*driver, &create_key(1)).await;
+    vm.freeze().await.unwrap();
+    vm.run(PERIOD).await.unwrap();
+    run_shell(&*vm, "true").await;
+    stream.write_all(b"open").await.unwrap();
+    wait_for_log(&*vm, 4, "open").await;
+
+    driver.set_lease(PERIOD, read_boot_clock() + Duration::from_secs(5));
+    vm.run(PERIOD).await.unwrap();
+    let driver = machine.open_qemu_driver().await;
+    let vm = adopt_vm(&*driver, &create_key(1)).await;
+    vm.freeze().await.unwrap();
+    wait_for_reset(&mut stream).await;
+    grant_lease(&*driver, PERIOD);
+    vm.run(PERIOD).await.unwrap();
+    wait_for_log(&*vm, 4, "failed").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs QEMU; .ci/qemu runs it"]
 async fn guest_without_a_network_card_resumes() {
     let settings = QemuSettings { hardware_version: HardwareVersion::Version1, ..get_settings() };
     let (snapshot, machine) = (build_snapshot(settings).await, QemuMachine::<false>::default());

@@ -2,10 +2,12 @@
 //! only reads would wait forever.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, UdpSocket};
 use std::os::fd::OwnedFd;
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
+
+use crate::containers::{list_translated_connections, visit_network_namespaces};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const SOCK_DESTROY: u16 = 21;
@@ -18,8 +20,34 @@ const RECEIVE_BUFFER_BYTES: usize = 8192;
 /// `struct inet_diag_sockid`: two ports, two addresses of 16 bytes, an interface and a cookie.
 type SocketId = [u8; 48];
 
-/// Makes each connection from `own_address` to another address fail with `ECONNABORTED`.
+/// Makes each connection through the gateway fail with `ECONNABORTED`: those from `own_address`, and
+/// those of other network namespaces whose source is translated to it.
 pub(crate) fn abort_external_connections(own_address: Ipv4Addr) -> io::Result<()> {
+    let is_external = |peer| peer != own_address && !has_other_source(peer, own_address);
+    let result =
+        abort_connections(|local, peer| *local.ip() == own_address && is_external(*peer.ip()));
+    let translated = list_translated_connections(own_address, is_external);
+    if translated.is_empty() {
+        return result;
+    }
+    // A nested container's address is translated twice, and its port is normally kept.
+    let abort_translated =
+        || abort_connections(|local, peer| translated.contains(&(local.port(), peer)));
+    result.and(visit_network_namespaces(abort_translated))
+}
+
+/// Returns whether the route to `peer` is that of another interface, such as a container's bridge.
+fn has_other_source(peer: Ipv4Addr, own_address: Ipv4Addr) -> bool {
+    let find_source = || {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+        // This selects a route, and sends nothing.
+        socket.connect((peer, 1)).and_then(|()| socket.local_addr())
+    };
+    find_source().is_ok_and(|source| source.ip() != own_address)
+}
+
+/// Aborts the IPv4 connections of this thread's namespace for which `is_selected(local, peer)` holds.
+fn abort_connections(is_selected: impl Fn(SocketAddrV4, SocketAddrV4) -> bool) -> io::Result<()> {
     let socket = socket(AddressFamily::NETLINK, SocketType::DGRAM, Some(netlink::SOCK_DIAG))?;
     let mut connections = Vec::new();
     // An IPv6 socket can have an IPv4 connection.
@@ -27,18 +55,23 @@ pub(crate) fn abort_external_connections(own_address: Ipv4Addr) -> io::Result<()
         send_request(&socket, SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP, family, &[0; _])?;
         connections.extend(receive_socket_ids(&socket)?.into_iter().map(|id| (family, id)));
     }
-    connections.retain(|(family, id)| is_external(*family, id, own_address));
+    connections.retain(|(family, id)| {
+        let ends = parse_address(*family, id, 0).zip(parse_address(*family, id, 1));
+        ends.is_some_and(|(local, peer)| is_selected(local, peer))
+    });
     connections
         .iter()
         .try_for_each(|(family, id)| send_request(&socket, SOCK_DESTROY, 0, *family, id))
 }
 
-fn is_external(family: i32, id: &SocketId, own_address: Ipv4Addr) -> bool {
-    let is_own_address = |bytes: &[u8]| match family {
-        libc::AF_INET => bytes.starts_with(&own_address.octets()),
-        _ => bytes.starts_with(&Ipv6Addr::octets(&own_address.to_ipv6_mapped())),
+/// `end_index` is 0 for the local address, and 1 for the peer's.
+fn parse_address(family: i32, id: &SocketId, end_index: usize) -> Option<SocketAddrV4> {
+    let bytes = &id[4 + 16 * end_index..];
+    let address = match family {
+        libc::AF_INET => Ipv4Addr::from_octets(*bytes.first_chunk()?),
+        _ => Ipv6Addr::from_octets(*bytes.first_chunk()?).to_ipv4_mapped()?,
     };
-    is_own_address(&id[4..]) && !is_own_address(&id[20..])
+    Some(SocketAddrV4::new(address, u16::from_be_bytes(*id[2 * end_index..].first_chunk()?)))
 }
 
 /// Sends an `inet_diag_req_v2`.

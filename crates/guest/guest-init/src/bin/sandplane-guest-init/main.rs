@@ -11,6 +11,7 @@ mod agent_executable;
 mod boot;
 mod channel;
 mod connections;
+mod containers;
 mod image;
 mod kernel;
 mod network;

@@ -1,4 +1,4 @@
-//! The `pause` calls that an adapter is serving.
+//! The calls of one kind that an adapter is serving for each sandbox.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,37 +11,32 @@ type SandboxKey = (TenantName, SessionId);
 
 /// Clones share their state.
 #[derive(Clone, Default)]
-pub(crate) struct PendingPauses {
+pub(crate) struct PendingCalls {
     /// The number of calls for each sandbox that has any.
     counts: Arc<Mutex<BTreeMap<SandboxKey, usize>>>,
     changed: Arc<Notify>,
 }
 
 /// Counts as a call until it is dropped.
-pub(crate) struct PauseGuard<'a> {
-    pauses: &'a PendingPauses,
+pub(crate) struct CallGuard {
+    calls: PendingCalls,
     key: SandboxKey,
 }
 
-impl PendingPauses {
-    pub(crate) fn register_pause(&self, tenant: &TenantName, id: &SessionId) -> PauseGuard<'_> {
+impl PendingCalls {
+    pub(crate) fn register_call(&self, tenant: &TenantName, id: &SessionId) -> CallGuard {
         let key = (tenant.clone(), id.clone());
         *self.counts.lock().entry(key.clone()).or_default() += 1;
         self.changed.notify_waiters();
-        PauseGuard { pauses: self, key }
+        CallGuard { calls: self.clone(), key }
     }
 
-    /// Waits until the presence of a call for the sandbox equals `is_pausing`.
-    pub(crate) async fn wait_for_state(
-        &self,
-        tenant: &TenantName,
-        id: &SessionId,
-        is_pausing: bool,
-    ) {
+    /// Waits until the presence of a call for the sandbox equals `has_call`.
+    pub(crate) async fn wait_for_state(&self, tenant: &TenantName, id: &SessionId, has_call: bool) {
         let key = (tenant.clone(), id.clone());
         loop {
             let change = self.changed.notified();
-            if self.counts.lock().contains_key(&key) == is_pausing {
+            if self.counts.lock().contains_key(&key) == has_call {
                 return;
             }
             change.await;
@@ -49,11 +44,12 @@ impl PendingPauses {
     }
 }
 
-impl Drop for PauseGuard<'_> {
+impl Drop for CallGuard {
     fn drop(&mut self) {
-        let mut counts = self.pauses.counts.lock();
-        counts.entry(self.key.clone()).and_modify(|count| *count -= 1);
-        counts.retain(|_, count| *count > 0);
-        self.pauses.changed.notify_waiters();
+        let mut counts = self.calls.counts.lock();
+        if *counts.entry(self.key.clone()).and_modify(|count| *count -= 1).or_default() == 0 {
+            counts.remove(&self.key);
+        }
+        self.calls.changed.notify_waiters();
     }
 }
