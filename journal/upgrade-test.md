@@ -10,7 +10,7 @@ and the session loses its snapshots without an error. No test opened a file that
 
 | Test | Input | Runs |
 |---|---|---|
-| `cargo test --workspace --test processes upgrade::` | An archive of about 250 KB from each release, 0dd6cdd, 9804ebf and e5be025f: 3 stages, with up to 70 sessions | In CI, 23 to 28 s on a loaded machine |
+| `cargo test --workspace --test processes upgrade::` | An archive of 250 to 500 KB from each release, 0dd6cdd, 9804ebf, e5be025f and 0cb8704b: 3 stages, with up to 70 sessions | In CI, 23 to 28 s on a loaded machine |
 | `crates/sandplane/tests/upgrade/run` | Live clusters of the release, built from the git history, with stand-in and QEMU guests that hold unsaved writes | On request. The builds take about 26 CPU minutes. |
 
 The archive's test first starts the coordinators without hosts, so that nothing changes the replayed state.
@@ -43,7 +43,8 @@ source instead. Each failed both the test of the log and that of the image with 
 
 The logs have every command of the release, and every event but `Unassigned` for a VM that has not run or
 not answered. They have no epoch alarm. The generator follows the latest release, whose archive adds
-tombstones, verifications, a reported template and idle timeouts with a generation.
+tombstones, verifications, a reported template and idle timeouts with a generation. That of 0cb8704b adds migrations (by a call, by a drain, and
+aborted), forks, named snapshots, tags, tenants, keys, each setting, expiries and pins, and its recovery replays the archived log, which a further test reads.
 
 ## Wrong guesses
 
@@ -53,6 +54,8 @@ tombstones, verifications, a reported template and idle timeouts with a generati
   fields, or its result would depend on the machine that wrote the archive.
 - A recovery lasts as long as the longest lease in its backup, so the backup is taken before the leases are
   extended to one day.
+- The generator hung for 0cb8704b: after a joint restart the replicas commit nothing until the hosts answer, and their timeout was one day. Its damaged manifests were also repaired
+  from other hosts' caches, so it now clears all of them.
 - A downgrade was expected to fail on a format version. The log's format is unchanged, so the release starts and
   then exits with `cannot decode the command at index N`. Nothing is lost, and the new release starts again.
 

@@ -6,15 +6,22 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process;
+use std::sync::Arc;
 use std::time::Duration;
 
+use sandplane_archive::Archive;
 use sandplane_client::Device;
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_consensus::StateMachine;
+use sandplane_encoding::DecodeError;
+use sandplane_lifecycle::{
+    ClusterState, Command, LogIndex, RulesVersion, SessionId, SessionState, Term,
+};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::ResumeSession;
+use sandplane_runtime_tokio::{S3Store, create_runtime};
 use sandplane_throttle::Latency;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
@@ -61,10 +68,22 @@ fn extract_stage(release: &str, stage: &str) -> (TempDir, Expected) {
     let archive = format!("{}/tests/upgrade/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let directory = tempfile::tempdir().unwrap();
     let arguments = ["--extract", "--strip-components=1", "--file", &archive, stage];
-    run_command(Command::new("tar").args(arguments).current_dir(&directory)).expect_bytes();
+    run_command(process::Command::new("tar").args(arguments).current_dir(&directory))
+        .expect_bytes();
     relocate_process_records(directory.path());
     let expected = fs::read(directory.path().join("expected.json")).unwrap();
     (directory, serde_json::from_slice(&expected).unwrap())
+}
+
+/// Removes the files of the stopped store in `directory` whose paths contain one of `patterns`.
+fn remove_objects(directory: &Path, patterns: &[&str]) {
+    let entries = WalkDir::new(directory.join("nodes/store")).into_iter().map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        let path = entry.path().to_str().unwrap();
+        if patterns.iter().any(|pattern| path.contains(pattern)) {
+            fs::remove_file(path).unwrap();
+        }
+    }
 }
 
 /// Makes the coordinators adopt the store only for its contents.
@@ -86,14 +105,7 @@ async fn upgraded_hosts_without_a_starting_vm_register_while_the_store_is_refuse
 /// Starts `stage` without its sessions' objects, and waits until `host_count` hosts hold a lease.
 async fn assert_store_refused(stage: &str, host_count: u16) {
     let (directory, _) = extract_stage("9804ebf", stage);
-    let entries =
-        WalkDir::new(directory.path().join("nodes/store")).into_iter().map(Result::unwrap);
-    for entry in entries.filter(|entry| entry.file_type().is_file()) {
-        let path = entry.path().to_str().unwrap();
-        if ["sessions", "templates", "tombstones"].iter().any(|part| path.contains(part)) {
-            fs::remove_file(path).unwrap();
-        }
-    }
+    remove_objects(directory.path(), &["sessions", "templates", "tombstones"]);
     let cluster = TestCluster::start_in(directory, |options| {
         require_recorded_objects(options);
         options.host_count = host_count;
@@ -185,10 +197,13 @@ async fn wait_for_metadata_erasure(cluster: &TestCluster, expected: &Expected) {
     .await;
 }
 
-async fn compare_tables(cluster: &TestCluster, expected: &Expected) {
-    for (table, query) in [("sessions", "?limit=1000"), ("hosts", ""), ("templates", "")] {
+/// Compares those of `tables` that the release had.
+async fn compare_tables(cluster: &TestCluster, expected: &Expected, tables: &[&str]) {
+    for &table in tables {
+        let Some(expected_rows) = expected.tables.get(table) else { continue };
+        let query = if table == "sessions" { "?limit=1000" } else { "" };
         let response = fetch_json(cluster, &format!("{table}{query}")).await;
-        let (rows, expected_rows) = (response[table].as_array().unwrap(), &expected.tables[table]);
+        let rows = response[table].as_array().unwrap();
         assert_eq!(rows.len(), expected_rows.len(), "number of {table}");
         for (row, mut expected_row) in rows.iter().zip(expected_rows.clone()) {
             if expected_row["dead_reason"] == "deleted" {
@@ -260,9 +275,11 @@ async fn check_stage(release: &str, stage: &str) {
     let (cluster, expected) = open_stage(release, stage, 0).await;
     compare_histories(&cluster, &expected).await;
     wait_for_metadata_erasure(&cluster, &expected).await;
-    compare_tables(&cluster, &expected).await;
+    compare_tables(&cluster, &expected, &["sessions", "hosts", "templates", "tenants"]).await;
     drop(cluster);
     let (cluster, expected) = open_stage(release, stage, HOST_COUNT).await;
+    // This list waits for the archive, which needs the hosts.
+    compare_tables(&cluster, &expected, &["snapshots"]).await;
     verify_sessions(&cluster, &expected, stage == "recovered").await;
 }
 
@@ -271,6 +288,8 @@ async fn check_backup(release: &str) {
     for id in REPLICA_IDS {
         fs::remove_dir_all(directory.path().join(format!("nodes/coordinator-{id}"))).unwrap();
     }
+    // With an archive the backup would give only the cluster's id.
+    remove_objects(directory.path(), &["archive%2F"]);
     let backup = directory.path().join("backup.bin");
     let cluster = TestCluster::start_in(directory, |options| {
         options.host_count = HOST_COUNT;
@@ -293,6 +312,43 @@ async fn check_backup(release: &str) {
             verify_session(&cluster, &id, contents, true).await;
         } else {
             assert_eq!(restored["state"], "dead", "session {id}");
+        }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+struct ReplayedState(ClusterState);
+
+impl StateMachine for ReplayedState {
+    type Command = Command;
+    type Output = ();
+    type Effect = ();
+
+    fn apply(&mut self, term: Term, index: LogIndex, command: Command) -> ((), ()) {
+        (drop(self.0.apply(term, index, command)), ())
+    }
+
+    fn decode_command(bytes: &[u8]) -> Result<Command, DecodeError> {
+        Command::decode(bytes)
+    }
+}
+
+#[tokio::test]
+async fn archived_log_of_0cb8704b_replays_to_the_same_sessions() {
+    for stage in ["log", "image", "recovered"] {
+        // Replicas without hosts do not extend the archive.
+        let (cluster, expected) = open_stage("0cb8704b", stage, 0).await;
+        let store = S3Store::new(cluster.get_description().read_s3_config().unwrap()).unwrap();
+        let id = cluster.client.get_cluster().await.unwrap().id;
+        let archive = Archive::new(create_runtime(), Arc::new(store), &id);
+        let state = archive.load::<ReplayedState>().await.unwrap().unwrap().state.0;
+        assert_eq!(state.rules_version(), RulesVersion::Version5);
+        for row in &expected.tables["sessions"] {
+            let session = state.get_session(&SessionId::deserialize(&row["id"]).unwrap()).unwrap();
+            let actual = json!([session.state(), session.epoch(), session.is_rollback_required()]);
+            let expected = json!([row["state"], row["epoch"], row["rollback_required"]]);
+            assert_eq!(actual, expected, "session {} of stage {stage}", row["id"]);
         }
     }
 }
@@ -326,3 +382,4 @@ macro_rules! define_release_tests {
 define_release_tests!(release_0dd6cdd, "0dd6cdd");
 define_release_tests!(release_9804ebf, "9804ebf");
 define_release_tests!(release_e5be025f, "e5be025f");
+define_release_tests!(release_0cb8704b, "0cb8704b");

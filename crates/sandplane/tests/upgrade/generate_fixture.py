@@ -9,7 +9,7 @@ The archive has one cluster directory for each stage, with what the release repo
 
   log        The whole state is in the Raft log.
   image      A state image and a log tail. `backup.bin` is a slightly older backup.
-  recovered  The log of the recovery from that backup.
+  recovered  The log of a recovery.
 """
 
 import contextlib
@@ -162,14 +162,99 @@ class Generator:
         for host in cluster.hosts:
             self.drain_host(host)
 
+    def run_migrations(self) -> None:
+        """Moves VMs with unsaved writes by a call and by a drain, and has one migration aborted."""
+        cluster, session = self.cluster, self.create_session("migrated", "host-1")
+        self.write_session(session)
+        cluster.change_session(session, "migrate", host="host-2")
+        self.write_session(session)
+        cluster.stop_nodes(["host-2"])
+        config_path = cluster.directory / "nodes/host-2/config.toml"
+        config = config_path.read_text()
+        config_path.write_text(config.replace("evict_on_drain = true", "evict_on_drain = false"))
+        cluster.start_nodes(self.program, ["host-2"])
+        config_path.write_text(config)
+        self.write_session(session)
+        self.drain_host("host-2")
+        assert_equal(f"the state of {session}", cluster.get_session(session)["state"], "active")
+        self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS)
+        self.write_session(session)
+        with cluster.pause_nodes("host-2"):
+            cluster.change_session(session, "migrate", 409, host="host-2")
+        cluster.wait_for_host("host-2", "ready")
+        cluster.evict_session(session)
+
+    def run_forks_and_snapshots(self) -> None:
+        """Leaves forks and a named snapshot that need the objects of a deleted parent."""
+        cluster, parent = (
+            self.cluster,
+            self.create_session("parent", template=f"{self.prefix}-base"),
+        )
+        children = [f"{self.prefix}-fork-{index}" for index in range(2)]
+        for child, is_idle in zip(children, [False, True], strict=True):
+            body = {"ids": [child], "idle": is_idle, "metadata": {"owner": f"owner of {child}."}}
+            for _ in range(2):
+                cluster.call_api(f"POST sessions/{parent}/fork", body)
+            self.contents[child] = self.contents[parent]
+        self.write_session(children[0])
+        kept, deleted = (f"{self.prefix}-{name}" for name in ["kept", "deleted"])
+        for name, is_replacement in [(kept, False), (deleted, False), (kept, True)]:
+            self.write_session(parent)
+            body = {"name": name, "replace": is_replacement}
+            cluster.call_api(f"POST sessions/{parent}/snapshots", body)
+        cluster.call_api(f"POST sessions/{parent}/snapshots", {"name": kept}, 409)
+        cluster.call_api(f"DELETE snapshots/{deleted}")
+        session = f"{self.prefix}-from-snapshot"
+        cluster.call_api("POST sessions", {"id": session, "snapshot": kept})
+        self.contents[session] = self.contents[parent]
+        cluster.call_api(f"DELETE sessions/{parent}")
+        for name in [children[0], session]:
+            cluster.evict_session(name)
+
+    def run_settings(self) -> None:
+        """Changes each setting of a session, and lets two sessions expire."""
+        cluster, session = self.cluster, self.create_session("settings")
+        settings = {
+            "POST sessions/{}/max-unsaved-age": {"seconds": 600},
+            "POST sessions/{}/rollback-policy": {"policy": "automatic"},
+            "PUT sessions/{}/network": {"network": {"deny_out": ["192.0.2.0/24"]}},
+            "POST sessions/{}/expiry": {"expiry": {"delete_on_timeout": True}},
+        }
+        for request_line, body in settings.items():
+            cluster.call_api(request_line.format(session), body)
+        cluster.evict_session(session)
+        expiries = {"timed-out": {"delete_on_timeout": True}, "retained": {"retention_seconds": 1}}
+        for name, expiry in expiries.items():
+            session = self.create_session(name)
+            cluster.call_api(f"POST sessions/{session}/expiry", {"expiry": expiry})
+            cluster.call_api(f"POST sessions/{session}/idle-timeout", {"seconds": 1})
+            cluster.wait_for_session(session, "dead")
+
+    def run_tenants_and_tags(self) -> None:
+        cluster, template = self.cluster, f"{self.prefix}-base"
+        for name in [f"{self.prefix}-tenant", f"{self.prefix}-deleted-tenant"]:
+            cluster.call_api(f"PUT tenants/{name}", {})
+            hashes = [self.random.randbytes(32).hex() for _ in range(2)]
+            for key_hash in hashes:
+                cluster.call_api(f"PUT tenants/{name}/keys/{key_hash}", {})
+            cluster.call_api(f"DELETE tenants/{name}/keys/{hashes[0]}")
+        cluster.run_cli(self.program, "tenant", "delete", name)
+        templates = cluster.call_api("GET templates")
+        upload_id = next(it["upload_id"] for it in templates["templates"] if it["name"] == template)
+        body = {"tags": {"stable": upload_id}, "generation": templates["generation"]}
+        cluster.call_api(f"POST templates/{template}/tags", body)
+
     def run_removal(self) -> None:
         """Replaces the record of each deleted session with a tombstone."""
         cluster, session = self.cluster, self.create_session("removed", "host-1")
         cluster.call_api(f"DELETE sessions/{session}")
         self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS, "--deleted-retention=1s")
         wait_until(
-            "no record of a deleted session is left",
-            lambda: all(it["dead_reason"] != "deleted" for it in cluster.list_sessions()),
+            "no record of a deleted session is left, except of those whose objects a fork needs",
+            lambda: all(
+                it["dead_reason"] != "deleted" or it["id"].endswith("-parent")
+                for it in cluster.list_sessions()
+            ),
         )
         self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS)
         cluster.call_api("POST sessions", {"id": session}, 410)
@@ -240,7 +325,8 @@ class Generator:
         for session in sessions:
             cluster.evict_session(session)
             self.toggle_damage(session)
-        self.clear_cache("host-1")
+        for host in cluster.hosts:
+            self.clear_cache(host)
         for session in sessions:
             cluster.change_session(session, "resume", 410, host="host-1")
         self.toggle_damage(sessions[0])
@@ -324,7 +410,7 @@ class Generator:
         headers = {"authorization": f"Bearer {self.cluster.token}"}
         connection.request("POST", f"/v1/{path}", json.dumps(body).encode(), headers)
 
-    def send_resume(self, session: str, host: str) -> http.client.HTTPConnection:
+    def send_resume(self, session: str, host: str | None) -> http.client.HTTPConnection:
         """Sends a resume that allows a rollback, and does not wait for the response."""
         connection, epoch = self.open_connection(), self.cluster.get_session(session)["epoch"]
         body = {"allow_rollback": True, "epoch": epoch, "host": host}
@@ -361,6 +447,10 @@ class Generator:
             self.run_placements,
             self.run_removal,
             self.run_verifications,
+            self.run_migrations,
+            self.run_forks_and_snapshots,
+            self.run_settings,
+            self.run_tenants_and_tags,
             self.run_refusals_and_deletes,
             self.run_idle_evictions,
             self.run_failed_restores,
@@ -374,6 +464,8 @@ class Generator:
 
     def force_state_image(self) -> None:
         """Commits commands until every replica has written an image, after 100,000 entries."""
+        # After a joint restart, the replicas commit nothing until the hosts have answered.
+        self.restart_cluster(self.cluster.hosts, *SHORT_TIMEOUTS)
         paths = [self.cluster.get_data_directory(node) / "snapshot" for node in COORDINATORS]
         initial_size = max(path.stat().st_size for path in paths)
         connections = [self.open_connection() for _ in range(900)]
@@ -388,7 +480,7 @@ class Generator:
             connection.close()
 
     def recover_from_backup(self) -> None:
-        """Restores the backup, which lacks some snapshots, VMs and sessions."""
+        """Replays the archive, with restarted agents, after changes that the backup lacks."""
         cluster, self.prefix = self.cluster, "recovered"
         self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS)
         self.write_session("image-placed-0")
@@ -400,13 +492,18 @@ class Generator:
         for node in COORDINATORS:
             shutil.rmtree(cluster.get_data_directory(node))
         self.restart_cluster(cluster.hosts, *SHORT_TIMEOUTS, f"--restore={self.backup}")
-        for session in [unsaved, "image-placed-0"]:
-            cluster.wait_for_session(session, "idle")
+        wait_until(f"{unsaved} can be resumed", lambda: self.try_rollback(unsaved))
         self.verify_session(unsaved)
+        self.verify_session("image-placed-0")
+        cluster.evict_session("image-placed-0")
         cluster.evict_session(unsaved)
         self.restart_cluster(cluster.hosts, *LONG_TIMEOUTS)
         for host in cluster.hosts:
             cluster.kill_host(host)
+
+    def try_rollback(self, session: str) -> bool:
+        with contextlib.closing(self.send_resume(session, None)) as connection:
+            return connection.getresponse().status == 200
 
     def verify_session(self, session: str) -> None:
         binding = self.cluster.change_session(session, "resume", allow_rollback=True)["binding"]
@@ -419,8 +516,8 @@ class Generator:
         for session in sessions:
             if session["binding"]:
                 del session["binding"]["token"]  # It depends on a secret, which is not archived.
-        hosts, templates = (self.cluster.call_api(f"GET {it}") for it in ["hosts", "templates"])
-        return {"sessions": sessions, **hosts, **templates}
+        names = ["hosts", "templates", "snapshots", "tenants"]
+        return {"sessions": sessions} | {it: self.cluster.call_api(f"GET {it}")[it] for it in names}
 
     def save_stage(self, output_directory: Path) -> None:
         """Copies the nodes' files and what the coordinators report. The hosts must be stopped."""
@@ -446,7 +543,7 @@ class Generator:
 
 
 def generate_fixture(program: Path, archive: Path) -> None:
-    flags = ["--max-vms=16", "--idle-timeout=1d", "--store-latency=0s"]
+    flags = ["--max-vms=16", "--idle-timeout=1d", "--store-latency=0s", "--evict-on-drain"]
     with create_cluster(program, *flags) as cluster:
         generator, stages = Generator(cluster, program), cluster.directory / "stages"
         generator.run_all_transitions("log")
