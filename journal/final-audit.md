@@ -9,7 +9,7 @@ on 32 cores, and a lease of 15 s. No run found a wrong answer, or a lost write t
 | Finding | State |
 |---|---|
 | [A command that started during a migration failed](bugs/migration-fails-starting-command.md), without any fault | Fixed |
-| [Consecutive `migrate` calls keep a session unsaved](bugs/consecutive-migrations-prevent-checkpoints.md) beyond `max_unsaved_age` | Open, with a case. A separate probe found it; the random load leaves time for checkpoints. |
+| [Consecutive `migrate` calls keep a session unsaved](bugs/consecutive-migrations-prevent-checkpoints.md) beyond `max_unsaved_age` | Fixed later. A separate probe found it; the random load leaves time for checkpoints. |
 | A recovery without a witness raises `rollback_count` to about 1.8 × 10^15 before any rollback | Intended, and now in the manual |
 
 ## The final check

@@ -8,16 +8,16 @@ Three of 18 busy sessions were younger than 5 minutes, had no snapshot, and ende
 
 ## Decisions
 
-These options were compared by reasoning. Only the bound's value was measured.
+These options were compared by reasoning. Only the chosen ones were measured.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | What is bounded | The age of a write when it is saved | The interval between checkpoints, which omits the upload's time |
-| When the checkpoint starts | At 3/4 of the age, or earlier to leave twice the last upload's duration | At 1/2 always: half again as many checkpoints, although most uploads take 1 to 2 s |
-| After a burst of requests | Once no request came for 1/3 of the age, and the oldest write has 1/2 | At once: with a request every 6 s, each would be a burst |
+| When the checkpoint starts | At 1/2 of the age | At 3/4, or earlier by the last upload's duration, as in 0cb8704b: [the next upload can be larger](bugs/larger-upload-misses-unsaved-age.md). An estimate from the dirty bytes misses a later burst and a slower store. |
 | Which VMs | Those with a request in the last `max_unsaved_age` | All: a QEMU guest is always dirty, and would upload every 22 s until its idle timeout |
 | A session without a snapshot | Saved within the bound, even if clean | Restarting it from its template after a loss, which needs a new transition |
-| Congested store | Pause for the upload's excess over half of the age | Continuous uploads, which cannot meet the bound either, and slow the evictions |
+| Congested store | Continuous uploads, within a quarter of the host's window | A pause after a slow upload, as in 0cb8704b: it also follows an outage, and the window already limits the traffic |
+| An adopted VM | Its checkpoint is due at once | Keeping each write's time on the host's disk, which can stall or be erased |
 | Hosts with `--checkpoint-interval 0s` | No default bound | Applying it, which would turn on checkpoints that an operator has turned off |
 
 ## Cost
@@ -38,12 +38,46 @@ So 30 s costs 11 to 38% more uploaded bytes. The reference profile writes each p
 set of pages continuously uploads that set every 22 s. The simulator's coarse pages of 32 MiB overstate small checkpoints.
 All 17 reduced scenarios keep their bounds.
 
-These checkpoints have the lowest priority, which is why the median upload takes longer in a wave. A drained host's evictions
-take minutes there, so the bound is not met on a saturated store. The distribution of the age in a wave was not measured.
+Those are the figures of 0cb8704b's schedule. The present schedule, ranking and migrations together change them as follows, at 30 s (one seed):
+
+| Scenario | Uploaded GB | Eviction p99 in the wave, s | Wave, s | Cold resume p99, s | Missed resumes |
+|---|---|---|---|---|---|
+| `idle-wave` | 300 → 310 | 0.95 → 2.0 | 12.1 → 16.6 | 0.31 → 0.23 | 0 |
+| `fleet-roll` | 159 → 164 | 33.4 → 34.4 | 39.0 → 42.0 | 0.26 → 0.25 | 0 |
+| `fleet-roll-migrating` | 159 → 163 | 23.0 → 25.7 | 25.1 → 27.2 | 0.27 → 0.27 | 0 |
+| `fleet-roll-congested` | 295 → 297 | 3,674 → 3,702 | 3,679 → 3,703 | 60 → 60 | 235 → 218 |
+
+In the last, the p99 of cached resumes went from 0.27 s to 59 s. A guest that rewrites one set of pages continuously uploads it half again as often as before.
+The scenarios begin with all VMs dirty, which saturates the store for minutes, and no schedule meets the bound then.
+
+## Ranking
+
+| Option | Why not |
+|---|---|
+| Earliest deadline first | In a wave the evictions have the earliest deadlines and the most bytes, so every write misses its own |
+| A priority above idle evictions | A wave of evict calls still wins, the slots in flight still have to end first, and on a congested store every host would take a whole window from the drains |
+| **A reserved quarter of the window** | Chosen. It is what background checkpoints had on an otherwise idle host, so the fleet's shares hardly change. |
+
+Within that quarter the smallest remainder goes first, and a pack does not wait for those of over four times its size. These options were compared by reasoning.
+
+## Migrations
+
+The destination restores a fixed saved snapshot, and the driver has one capture at a time, so no checkpoint can run during a transfer. Before its transfer, a source now still saves the VM:
+while it reads back, if it must rewrite, and for up to half of the age if a migration or an agent's restart has already delayed the due checkpoint.
+It reports that snapshot as `MigrationBase`, whose record replaces the destination's VM in the same command. So no destination can be activated on a former snapshot, whatever is delayed.
+
+| Rejected | Why |
+|---|---|
+| The API requests a checkpoint between two migrations | It covers neither drains, aborted migrations nor the read-back |
+| The destination restores only once the source is ready | Each migration would take longer, and a late record would need its own fence |
+| A due checkpoint always interrupts the transfer | A VM whose transfer takes over half of the age would never move |
+
+So one transfer can still add its duration, including the destination's restore. A restart needs a free slot beside the replaced VM; without one, the migration is aborted and can be repeated.
 
 ## Checks
 
-- `swarm` requires the capture to begin a quarter of the age before the deadline (`max_unsaved_age_exceeded`). The planted
-  `r23_age_omits_upload_time` fails 7 of seeds 0 to 59.
+- `swarm` samples every session every 100 ms, and requires each acknowledged write to be captured within half of the age (`max_unsaved_age_exceeded`). Time does not count while an upload or a migration
+  is in flight, or a fault keeps the host from capturing or from learning its assignment. No store fault, drain or stalled disk stops that clock by itself, and an agent's restart only until the adoption.
+  It does not bound an upload's duration, so scripted tests cover the ranking and the stalled disk.
 - `orderings/unsaved_age.rs` crashes the VM of a user who rewrites one page every second, at 13 different times, and counts the lost
   writes. With the bound off it loses all 200 of 200.

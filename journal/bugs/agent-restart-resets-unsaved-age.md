@@ -1,16 +1,12 @@
-# An agent's restart reset the age of unsaved work
+# An agent's restart reset `max_unsaved_age`
 
-Found by a model that wrote none of the code, reviewing the documented limits.
+A model that wrote none of the code found it on real processes.
 
-**How it showed.** A write that was unsaved for 28 s read as 8 s, so restarts could keep SandplaneUnsavedWorkOld
-from firing.
+**Symptom.** One restart and then a host's death lost 40 s of writes, with a bound of 30 s. A restart every 20 s prevented all saves.
 
-**Cause.** The time was only in the agent's memory.
+**Cause.** The new agent dated an adopted VM's writes from the adoption.
 
-**Fix.** Every 30 s the agent writes, without a sync, a time before which all writes were saved. An adopted VM
-counts from it until the VM is saved or found clean. The saved snapshot's time was not used: it is that of the
-record, which follows the capture. An agent of an earlier release leaves no file, and the bound relies on the wall
-clock.
+**Fix.** Writes of unknown age are due at once. The `clean-time` file is not used for this: it can be missing, and covers the whole host.
+Each restart now costs one checkpoint of each dirty VM.
 
-**Tests.** `unsaved_age_outlasts_restarts_of_the_agent_until_the_vm_is_saved`, and the case
-`operator/agent_restart_resets_unsaved_age`.
+**Tests.** `lifecycle/agent_restart_exceeds_max_unsaved_age`; `orderings/unsaved_age.rs` with `r23_restart_resets_age`.

@@ -232,4 +232,7 @@ pub enum SnapshotPurpose {
     Eviction(Attempt),
     /// The VM has not run since the capture, and has exited.
     Exit,
+    /// A checkpoint of a migration's source, whose record restarts the migration. It needs
+    /// [`RulesVersion::Version6`](crate::RulesVersion::Version6).
+    MigrationBase,
 }

@@ -28,12 +28,18 @@ pub struct ReadBackProgress {
     /// The keys of the packs that a successor of the running read-back's snapshot inherits.
     inherited_keys: Mutex<Option<BTreeSet<String>>>,
     inherited_keys_change: Notify,
+    verification_signal: Notify,
 }
 
 impl ReadBackProgress {
     /// Moves the reads ahead of the host's background loads.
     pub fn promote(&self) {
         self.promotion.set();
+    }
+
+    /// Completes once a read-back has pinned or read another pack.
+    pub async fn wait_for_verified_pack(&self) {
+        self.verification_signal.notified().await;
     }
 
     /// Undoes [`SnapshotEngine::narrow_read_back`], for the next read-back.
@@ -183,6 +189,7 @@ impl Operation<'_> {
             source.pages
         };
         *progress.verified_pages.lock().entry(key).or_default() |= pages;
+        progress.verification_signal.notify_one();
         Ok(())
     }
 }

@@ -342,6 +342,8 @@ impl Injector<'_> {
             }
         }
         *cluster.monitor().forced_branches.lock() = forced_branches;
+        let active_faults = self.active.borrow().values().cloned().collect();
+        cluster.monitor().state.lock().fault_log.set_active_faults(active_faults);
         network.configure(|config| *config = network_config);
         let matched_paths = cluster.monitor().matched_paths.clone();
         network.set_filter(move |message| {

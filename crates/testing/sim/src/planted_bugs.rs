@@ -38,6 +38,7 @@ const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const EXPIRY_TEST: &str = "core/lifecycle/tests/machines/expiry.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const MIGRATION_TEST: &str = "testing/sim/tests/orderings/migrations.rs";
+const UNSAVED_AGE_TEST: &str = "testing/sim/tests/orderings/unsaved_age.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
 const MOVES_TEST: &str = "testing/sim/tests/recovery/bucket_moves.rs";
@@ -213,6 +214,13 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r22_verdict_ignored_while_active", P1, "damage_overlooked", 1000),
     expect_swarm("r23_age_omits_upload_time", P4, "max_unsaved_age_exceeded", 500),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 1000),
+    expect_test("r23_drain_suspends_age", UNSAVED_AGE_TEST),
+    expect_test("r23_migration_read_back_suspends_age", UNSAVED_AGE_TEST),
+    expect_test("r23_migrations_cancel_checkpoints", UNSAVED_AGE_TEST),
+    expect_test("r23_restart_resets_age", UNSAVED_AGE_TEST),
+    expect_test("r23_save_waits_for_disk", UNSAVED_AGE_TEST),
+    expect_test("r23_signal_restarts_measurement", UNSAVED_AGE_TEST),
+    expect_test("r23_upload_ignores_deadline", UNSAVED_AGE_TEST),
     expect_swarm("r23_unknown_count_is_clean", P1, "unsaved_age_too_low", 5000),
     expect_swarm("r25_answers_before_host_applies", P3, "binding_returned_early", 100),
     expect_test("r26_unhealthy_host_is_ineligible", "core/lifecycle/tests/machines/placement.rs"),

@@ -25,7 +25,8 @@ pub enum Action {
     Run(LeasePeriod),
     /// Freeze the VM.
     Freeze,
-    /// Measure how much a capture would hold.
+    /// Measure how much a capture would hold. If the previous operation was this one and has no result, the agent
+    /// may continue it.
     MeasureDirtySizes {
         /// The saved snapshot.
         saved: Option<SnapshotId>,
@@ -42,6 +43,8 @@ pub enum Action {
     Destroy(DestroyPermit),
     /// Give the upload in flight, and later ones, this priority.
     SetUploadPriority(UploadPriority),
+    /// Set whether the upload in flight, and later ones, must end before a write reaches `max_unsaved_age`.
+    SetUploadHasDeadline(bool),
     /// Count how long a forced eviction has kept admission closed.
     RecordPause(Duration),
     /// Write the stored snapshot to the host's disk, for the next agent.
@@ -58,8 +61,10 @@ impl VmMachine {
     pub fn next_actions(&mut self, host: &HostView) -> Vec<Action> {
         self.track_archive_wait(host);
         let operation = self.next_operation(host);
+        self.checkpoints.is_measuring = matches!(operation, Action::MeasureDirtySizes { .. });
         self.background.is_idle_timeout_near =
             self.get_early_pin_time(host).is_some_and(|time| time <= host.now);
+        self.background.has_upload_deadline = self.has_upload_deadline(host);
         let mut actions = self.take_background_actions(host.now);
         actions.push(operation);
         actions
@@ -107,6 +112,8 @@ impl VmMachine {
             self.unreadable_captures.retry_time,
             self.get_migration_deadline(),
             self.get_early_pin_time(host),
+            self.get_upload_poll_time(host),
+            self.get_checkpoint_wait_end(),
         ];
         Action::Wait(
             times.into_iter().flatten().filter(|&time| time > host.now).chain(deadline).min(),

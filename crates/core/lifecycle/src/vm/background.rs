@@ -16,6 +16,10 @@ pub(super) struct BackgroundWork {
     pub(super) read_back: ReadBackWork,
     /// As of the latest [`VmMachine::next_actions`].
     pub(super) is_idle_timeout_near: bool,
+    /// As of the latest [`VmMachine::next_actions`].
+    pub(super) has_upload_deadline: bool,
+    /// The value of the latest [`Action::SetUploadHasDeadline`].
+    had_upload_deadline: bool,
 }
 
 impl VmMachine {
@@ -26,6 +30,11 @@ impl VmMachine {
         let actions = [
             replace_if_changed(&mut self.background.upload_priority, Some(priority))
                 .map(|_| Action::SetUploadPriority(priority)),
+            replace_if_changed(
+                &mut self.background.had_upload_deadline,
+                self.background.has_upload_deadline,
+            )
+            .map(Action::SetUploadHasDeadline),
             self.take_pause_start().map(|start| Action::RecordPause(now - start)),
             self.take_persist_action(),
             self.take_check_action(),

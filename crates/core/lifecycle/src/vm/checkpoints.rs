@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::unsaved_age::{AgeBound, UploadTiming};
-use super::{Action, HostView, VmMachine};
+use super::unsaved_age::compute_checkpoint_delay;
+use super::{Action, HostView, Process, VmMachine};
 use crate::{Assignment, Instant, Intent};
 
 /// Background checkpoints of one VM may upload this percentage of the bytes that it has dirtied.
@@ -76,12 +76,12 @@ impl CheckpointPolicy {
         self.get_interval().map(|interval| interval.saturating_mul(MAX_DEFERRED_INTERVALS + 1))
     }
 
-    fn get_interval(&self) -> Option<Duration> {
+    pub(super) fn get_interval(&self) -> Option<Duration> {
         enable_delay(self.interval)
     }
 }
 
-fn enable_delay(delay: Duration) -> Option<Duration> {
+pub(super) fn enable_delay(delay: Duration) -> Option<Duration> {
     (!delay.is_zero()).then_some(delay.max(MIN_DELAY))
 }
 
@@ -110,8 +110,10 @@ pub struct UnsavedAges {
 pub(super) struct Checkpoints {
     /// The saved snapshot holds every write before this.
     clean_at: Instant,
-    /// Whether a measurement or an upload has set `clean_at`.
-    is_clean_time_verified: bool,
+    /// When this agent found the VM, while it may hold unsaved writes from under an earlier agent.
+    pub(super) adopted_at: Option<Instant>,
+    /// Whether a migration or an agent's restart may already have delayed the next checkpoint.
+    pub(super) was_delayed: bool,
     /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
     /// Whether a request was open after `clean_at`.
@@ -122,14 +124,15 @@ pub(super) struct Checkpoints {
     unexamined_since: Option<Instant>,
     /// The earliest time after `clean_at` at which the VM was in use: a request was open, or had ended
     /// less than `max_unsaved_age` before.
-    unsaved_use_since: Option<Instant>,
+    pub(super) unsaved_use_since: Option<Instant>,
     /// Whether the VM was in use at `examined_at`.
     was_examined_in_use: bool,
     /// When this agent restored the VM or learned of it.
-    created_at: Instant,
-    last_upload: UploadTiming,
+    pub(super) created_at: Instant,
     /// The end of the latest measurement.
     measured_at: Instant,
+    /// Whether the latest operation is a measurement without a result.
+    pub(super) is_measuring: bool,
     /// Valid for the next decision only.
     pub(super) measurement: Option<DirtySizes>,
     /// No background checkpoint is considered before this.
@@ -156,13 +159,6 @@ impl Checkpoints {
         }
     }
 
-    pub(super) fn compute_unsaved_ages(&self, now: Instant) -> UnsavedAges {
-        UnsavedAges {
-            clean_age: now - self.clean_at,
-            use_age: self.unsaved_use_since.map(|time| now - time),
-        }
-    }
-
     pub(super) fn inherit_writes(&mut self, ages: UnsavedAges, now: Instant) {
         let clean_at = now.saturating_sub(ages.clean_age);
         *self = Self {
@@ -170,8 +166,15 @@ impl Checkpoints {
             has_unsaved_requests: true,
             unsaved_use_since: ages.use_age.map(|age| now.saturating_sub(age)),
             has_inherited_writes: true,
+            was_delayed: true,
             ..Self::new(clean_at)
         };
+    }
+
+    /// Records that this agent has found a VM which an earlier one ran.
+    pub(super) fn record_adoption(&mut self, now: Instant) {
+        (self.adopted_at, self.was_delayed) = (Some(now), true);
+        self.record_activity(now);
     }
 
     pub(super) fn record_activity(&mut self, now: Instant) {
@@ -186,7 +189,7 @@ impl Checkpoints {
     }
 
     pub(super) fn record_measurement(&mut self, sizes: DirtySizes, now: Instant) {
-        (self.measurement, self.measured_at) = (Some(sizes), now);
+        (self.measurement, self.measured_at, self.is_measuring) = (Some(sizes), now, false);
         match sizes.unsaved_bytes {
             Some(0) => self.record_save(),
             None if is_bug_planted("r23_unknown_count_is_clean") => self.record_save(),
@@ -195,16 +198,10 @@ impl Checkpoints {
         }
     }
 
-    /// Records that the upload that started at `start_time` is the saved snapshot.
-    pub(super) fn record_upload(&mut self, start_time: Instant, now: Instant) {
-        self.last_upload = UploadTiming { recorded_at: now, duration: now - start_time };
-        self.record_save();
-    }
-
     /// Records that the saved snapshot holds every write before `examined_at`.
-    fn record_save(&mut self) {
+    pub(super) fn record_save(&mut self) {
         self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
-        (self.clean_at, self.is_clean_time_verified) = (self.examined_at, true);
+        (self.clean_at, self.adopted_at, self.was_delayed) = (self.examined_at, None, false);
         self.unsaved_since = self.unexamined_since;
         self.has_unsaved_requests = self.unexamined_since.is_some();
         self.unsaved_use_since =
@@ -230,16 +227,18 @@ impl VmMachine {
         (self.intent() != Some(Intent::Retire)).then_some(self.checkpoints.clean_at)
     }
 
-    /// Returns whether a write has been unsaved for longer than the VM's `max_unsaved_age`.
-    pub fn is_save_overdue(&self, host: &HostView) -> bool {
-        let oldest_write = self.get_unsaved_since().and(self.checkpoints.unsaved_use_since);
-        (self.get_age_bound(host).zip(oldest_write))
-            .is_some_and(|(bound, time)| host.now - time > bound.max_age)
-    }
-
     /// Returns whether the VM may hold unsaved writes from before the agent's start.
     pub fn may_have_inherited_writes(&self) -> bool {
-        (self.was_listed || self.was_found) && !self.checkpoints.is_clean_time_verified
+        let is_unexamined = matches!(self.process, Process::Unchecked | Process::Absent);
+        self.checkpoints.adopted_at.is_some()
+            || (is_unexamined && (self.was_listed || self.was_found))
+    }
+
+    pub(super) fn compute_unsaved_ages(&self, host: &HostView) -> UnsavedAges {
+        UnsavedAges {
+            clean_age: host.now - self.checkpoints.clean_at,
+            use_age: self.get_oldest_write_time(host).map(|time| host.now - time),
+        }
     }
 
     /// Keeps measuring a running VM that has no upload and may not start a background checkpoint.
@@ -258,14 +257,17 @@ impl VmMachine {
         }
     }
 
-    /// Decides on a background checkpoint of a VM that has no upload.
+    /// Decides on a background checkpoint of a VM that has no upload. `max_unsaved_age` applies whenever
+    /// it admits requests, and the other delays only while it is assigned to serve.
     pub(super) fn next_checkpoint_action(
         &mut self,
         assignment: Arc<Assignment>,
         measurement: Option<DirtySizes>,
         host: &HostView,
     ) -> Action {
-        if !matches!(assignment.intent, Intent::Serve { .. }) || !self.is_running(host) {
+        let is_serving =
+            matches!(assignment.intent, Intent::Serve { .. }) && self.migration.is_none();
+        if !self.is_running(host) || (!is_serving && is_bug_planted("r23_drain_suspends_age")) {
             return self.next_measurement_action(&assignment, host);
         }
         let (policy, state) = (host.checkpoints, &self.checkpoints);
@@ -274,28 +276,24 @@ impl VmMachine {
         let next_measurement = state.measured_at + policy.get_measurement_period();
         // A request that arrives after now makes no checkpoint due before this, so none has to wake
         // the VM's task.
-        let bound = self.get_age_bound(host);
-        let poll_periods = idle_delay.into_iter().chain(bound.map(AgeBound::compute_poll_period));
-        let next_poll =
-            poll_periods.map(|period| host.now + period).fold(next_measurement, Ord::min);
-        // A session without a snapshot would end with its host, even if it has written nothing.
-        let oldest_write = if assignment.saved.is_some() {
-            state.unsaved_use_since
-        } else {
-            Some(state.created_at)
-        };
-        let quiet_since = (!self.has_open_requests()).then_some(self.last_activity);
-        let bound_due_time =
-            bound.zip(oldest_write).map(|(bound, time)| bound.compute_due_time(time, quiet_since));
-        let next_poll = bound_due_time.map_or(next_poll, |time| time.min(next_poll));
-        let is_required = bound_due_time.is_some_and(|time| time <= host.now);
+        let poll_periods = idle_delay
+            .into_iter()
+            .chain(self.get_max_unsaved_age(host).map(compute_checkpoint_delay));
+        let next_poll = (poll_periods.map(|period| host.now + period))
+            .chain(self.get_checkpoint_due_time(host))
+            .fold(next_measurement, Ord::min);
+        let is_required = self.is_checkpoint_due(host);
         let is_quiet = state.has_unsaved_requests && !self.has_open_requests();
         let due_times = [
             idle_delay.filter(|_| is_quiet).map(|delay| self.last_activity + delay),
             state.unsaved_since.and(interval).map(|interval| state.clean_at + interval),
         ];
-        let due_time =
-            due_times.into_iter().flatten().min().map(|time| time.max(state.next_attempt));
+        let due_time = due_times
+            .into_iter()
+            .flatten()
+            .filter(|_| is_serving)
+            .min()
+            .map(|time| time.max(state.next_attempt));
         let is_due = is_required || due_time.is_some_and(|due_time| due_time <= host.now);
         let DirtySizes { unsaved_bytes, total_bytes } = match measurement {
             Some(sizes) if is_due => sizes,
@@ -365,24 +363,21 @@ impl VmMachine {
         Some(self.start_upload(assignment, host))
     }
 
-    fn get_age_bound(&self, host: &HostView) -> Option<AgeBound> {
-        let default_age = host.checkpoints.get_interval().map(|_| host.checkpoints.max_unsaved_age);
-        let max_age = enable_delay(self.assignment()?.max_unsaved_age.or(default_age)?)?;
-        Some(AgeBound { max_age, last_upload: self.checkpoints.last_upload })
-    }
-
     /// Records the start of an upload or a measurement.
     pub(super) fn start_examination(&mut self, host: &HostView) {
-        let (has_open_requests, bound) = (self.has_open_requests(), self.get_age_bound(host));
+        let (has_open_requests, max_age) =
+            (self.has_open_requests(), self.get_max_unsaved_age(host));
         let state = &mut self.checkpoints;
         state.examined_at = host.now;
         state.unexamined_since = has_open_requests.then_some(host.now);
         state.was_examined_in_use = has_open_requests
-            || bound.is_some_and(|bound| host.now < self.last_activity + bound.max_age);
+            || max_age.is_some_and(|max_age| host.now < self.last_activity + max_age);
     }
 
     pub(super) fn start_measurement(&mut self, assignment: &Assignment, host: &HostView) -> Action {
-        self.start_examination(host);
+        if !self.checkpoints.is_measuring {
+            self.start_examination(host);
+        }
         Action::MeasureDirtySizes { saved: assignment.saved_id() }
     }
 }

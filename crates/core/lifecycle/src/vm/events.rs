@@ -117,12 +117,16 @@ impl VmMachine {
 
     fn get_binding_event(&self, assignment: &Assignment, host: &HostView) -> Option<VmEvent> {
         let migration_event = self.get_migration_event(assignment, host);
-        if self.migration.is_some() {
-            return migration_event;
-        }
         let is_running = self.is_running(host);
         let upload = (self.upload.as_ref())
             .filter(|_| !self.is_upload_obsolete() && self.get_unconfirmed_snapshot().is_none());
+        if self.migration.is_some() {
+            // Any other snapshot is not worth a restart.
+            let is_required = self.is_checkpoint_due(host) || self.is_rewrite_required(assignment);
+            let base = upload.filter(|_| is_required && self.is_preparing_migration());
+            let stored = base.and_then(|upload| upload.describe(SnapshotPurpose::MigrationBase));
+            return migration_event.or(stored.map(VmEvent::SnapshotStored));
+        }
         if let Some(stored) = upload.and_then(|upload| self.describe_upload(upload, assignment)) {
             return Some(VmEvent::SnapshotStored(stored));
         }

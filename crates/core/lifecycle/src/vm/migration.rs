@@ -2,6 +2,9 @@
 //!
 //! Once admission is closed, only an assignment without the migration lets the VM run again. That
 //! assignment proves that the destination can never be activated.
+//!
+//! The transfer needs a fixed saved snapshot. Before it starts, the source still saves the VM, and the record of
+//! such a snapshot restarts the migration with another destination VM.
 
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use super::{Action, HostView, Process, ReadBackPlan, RunState, UnsavedAges, VmMachine};
 use crate::{Assignment, Instant, VmEvent, VmId};
 
-/// Limit on the time without a transfer while the VM serves. It is not saved meanwhile.
+/// Limit on the time without a transfer while the VM serves.
 const PRECOPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the time without a transfer while admission is closed.
 const FREEZE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,9 +24,22 @@ const BUSY_PERIOD: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(super) struct OutgoingMigration {
     destination: VmId,
+    phase: Phase,
     progress_time: Instant,
+    /// See [`VmMachine::get_checkpoint_wait_end`].
+    checkpoint_wait_end: Option<Instant>,
     /// Set once admission is closed, to the time until which open requests may finish.
     pub(super) grace_deadline: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// The source has not acted on the migration yet.
+    Assigned,
+    /// The source reads back or replaces its saved snapshot, and `max_unsaved_age` applies.
+    Preparing,
+    /// The source serves the destination's requests, and stores no snapshot.
+    Transferring,
 }
 
 impl VmMachine {
@@ -33,10 +49,22 @@ impl VmMachine {
             if self.is_closed_for_migration() && assignment.intent != crate::Intent::Retire {
                 record_coverage("frozen_migration_aborted");
             }
-            self.reset_read_backs();
+            // The packs that were verified before a restart stay verified.
+            let is_restart = self.is_preparing_migration()
+                && destination.is_some()
+                && self
+                    .upload
+                    .as_ref()
+                    .is_some_and(|upload| Some(upload.id) == assignment.saved_id());
+            if !is_restart {
+                self.reset_read_backs();
+            }
+            self.checkpoints.was_delayed |= self.migration.is_some();
             self.migration = destination.map(|destination| OutgoingMigration {
                 destination,
+                phase: Phase::Assigned,
                 progress_time: now,
+                checkpoint_wait_end: None,
                 grace_deadline: None,
             });
         }
@@ -64,10 +92,18 @@ impl VmMachine {
         }
     }
 
+    /// Records that a read-back has verified another pack. A migration waits for that only while the VM is saved.
+    pub fn record_read_back_progress(&mut self, now: Instant) {
+        if let Some(migration) = self.migration.as_mut().filter(|it| it.phase == Phase::Preparing) {
+            migration.progress_time = now;
+        }
+    }
+
     /// Returns whether the pages that the VM shares with its saved snapshot are pinned or were read
     /// back (R30). The destination does not receive those.
     pub fn is_migration_base_verified(&self) -> bool {
-        self.get_read_back_plan().is_none()
+        self.migration.as_ref().is_some_and(|migration| migration.phase == Phase::Transferring)
+            && self.get_read_back_plan().is_none()
             && self.assignment().is_some_and(|assignment| !self.is_rewrite_required(assignment))
     }
 
@@ -90,7 +126,7 @@ impl VmMachine {
             && is_frozen
             && self.is_migration_base_verified()
             && self.reboot_count <= assignment.vm_reboot_count;
-        is_ready.then(|| self.checkpoints.compute_unsaved_ages(host.now))
+        is_ready.then(|| self.compute_unsaved_ages(host))
     }
 
     /// Returns the time at which the migration counts as stalled.
@@ -99,13 +135,34 @@ impl VmMachine {
         Some(match migration.grace_deadline {
             Some(_) if is_bug_planted("r34_freeze_has_no_deadline") => return None,
             Some(_) => migration.progress_time + FREEZE_STALL_TIMEOUT,
-            None => migration.progress_time + PRECOPY_STALL_TIMEOUT,
+            None => {
+                migration.progress_time.max(migration.checkpoint_wait_end.unwrap_or_default())
+                    + PRECOPY_STALL_TIMEOUT
+            }
         })
     }
 
-    /// Returns the action that replaces the VM's uploads while it migrates.
-    pub(super) fn next_migration_action(&mut self, assignment: &Assignment) -> Option<Action> {
+    /// Returns the time until which the transfer waits for a checkpoint that was delayed before.
+    pub(super) fn get_checkpoint_wait_end(&self) -> Option<Instant> {
+        self.migration.as_ref()?.checkpoint_wait_end
+    }
+
+    /// Returns whether the source may store a snapshot, on top of which its migration then restarts.
+    pub(super) fn is_preparing_migration(&self) -> bool {
+        self.migration.as_ref().is_some_and(|migration| migration.phase == Phase::Preparing)
+    }
+
+    /// Returns the action that replaces the VM's uploads while it migrates, or `None` while they continue.
+    pub(super) fn next_migration_action(
+        &mut self,
+        assignment: &Assignment,
+        host: &HostView,
+    ) -> Option<Action> {
         let destination = self.get_migration_destination()?;
+        self.update_migration_phase(assignment, host);
+        if self.is_preparing_migration() {
+            return None;
+        }
         Some(if self.upload.is_some() {
             Action::StopWork
         } else if self.served_destination.replace(destination).is_none() {
@@ -115,16 +172,46 @@ impl VmMachine {
         })
     }
 
+    /// Starts the transfer unless it would wait for the source anyway, or delay a checkpoint a second time.
+    fn update_migration_phase(&mut self, assignment: &Assignment, host: &HostView) {
+        let is_delayed_again = self.checkpoints.was_delayed
+            && self.is_checkpoint_due(host)
+            && !is_bug_planted("r23_migrations_cancel_checkpoints");
+        // An upload that takes longer than this misses the deadline without any migration.
+        let max_wait =
+            self.get_max_unsaved_age(host).filter(|_| is_delayed_again).map(|age| age / 2);
+        let is_base_pending = self.is_rewrite_required(assignment)
+            || (assignment.parent().is_some_and(|parent| self.is_parent_unread(parent))
+                && !is_bug_planted("r23_migration_read_back_suspends_age"));
+        let Some(migration) = self.migration.as_mut().filter(|it| it.phase != Phase::Transferring)
+        else {
+            return;
+        };
+        let wait_end =
+            max_wait.map(|wait| *migration.checkpoint_wait_end.get_or_insert(host.now + wait));
+        let is_waiting = is_base_pending || wait_end.is_some_and(|time| host.now < time);
+        if is_waiting && host.has_version6_rules {
+            migration.phase = Phase::Preparing;
+        } else {
+            (migration.phase, migration.checkpoint_wait_end) = (Phase::Transferring, None);
+            migration.progress_time = host.now;
+        }
+    }
+
+    /// A checkpoint can replace the parent during its first read-backs, so only the last one decides about damage.
     pub(super) fn get_migration_read_back_plan(&self) -> Option<ReadBackPlan> {
         let snapshot = self.assignment()?.parent()?.clone();
-        let plan = ReadBackPlan {
+        let is_final = self.migration.as_ref()?.phase == Phase::Transferring;
+        let is_needed = match is_final {
+            true => !self.has_read_back(&snapshot) && !is_bug_planted("r34_source_skips_read_back"),
+            false => self.is_parent_unread(&snapshot),
+        };
+        is_needed.then_some(ReadBackPlan {
             snapshot,
-            is_final: true,
+            is_final,
             interrupted_upload: None,
             includes_own_packs: true,
-        };
-        (!self.has_read_back(&plan.snapshot) && !is_bug_planted("r34_source_skips_read_back"))
-            .then_some(plan)
+        })
     }
 
     pub(super) fn get_migration_event(

@@ -345,7 +345,7 @@ impl VmMachine {
         }
         self.follow_deferred_drain(&assignment, now);
         self.follow_migration(&assignment, now);
-        self.apply_saved_snapshot(&assignment, now);
+        self.apply_saved_snapshot(&assignment);
         let is_new_epoch =
             self.assignment().is_some_and(|previous| previous.epoch != assignment.epoch);
         if is_new_epoch
@@ -383,7 +383,7 @@ impl VmMachine {
                 self.found_contents = contents;
                 self.was_found = true;
                 self.may_have_unrecorded_packs = true;
-                self.checkpoints.record_activity(now);
+                self.checkpoints.record_adoption(now);
                 // An earlier agent's `Freeze` or `Run` may have been cut off, so freeze it again.
                 self.process = Process::Alive(RunState::Unknown);
                 if is_frozen && matches!(self.intent(), Some(Intent::Evict { .. })) {

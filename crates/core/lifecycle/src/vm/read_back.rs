@@ -127,10 +127,7 @@ impl VmMachine {
             && !is_bug_planted("r22_eviction_skips_read_back");
         let parent = assignment.parent().filter(|_| is_needed)?;
         let (stored, interrupted_upload) = (self.get_final_snapshot(), ended.interrupted_upload);
-        let is_parent_unread = stored.as_ref() != Some(parent)
-            && !ended.parents.contains(parent)
-            && ended.parents.len() < MAX_PARENT_READ_BACKS;
-        if is_parent_unread {
+        if stored.as_ref() != Some(parent) && self.is_parent_unread(parent) {
             return Some(ReadBackPlan {
                 snapshot: parent.clone(),
                 is_final: false,
@@ -157,6 +154,12 @@ impl VmMachine {
         let upload = self.upload.as_ref().filter(|upload| upload.is_latest_state)?;
         let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
         Some(SnapshotRef { origin, manifest: upload.manifest.clone()? })
+    }
+
+    /// Returns whether `parent` is still to be read ahead of the final read-back.
+    pub(super) fn is_parent_unread(&self, parent: &SnapshotRef) -> bool {
+        let parents = &self.ended_read_backs.parents;
+        !parents.contains(parent) && parents.len() < MAX_PARENT_READ_BACKS
     }
 
     pub(super) fn has_read_back(&self, snapshot: &SnapshotRef) -> bool {

@@ -62,7 +62,7 @@ impl VmMachine {
             SnapshotPurpose::Eviction(attempt) => {
                 Some(attempt) == current_attempt && kept.incarnation == assignment.incarnation
             }
-            SnapshotPurpose::Checkpoint => false,
+            SnapshotPurpose::Checkpoint | SnapshotPurpose::MigrationBase => false,
         };
         self.reboot_count = self.reboot_count.max(kept.reboot_count);
         // A repeated `Find` can follow a report of the VM, which has changed the assignment.

@@ -102,7 +102,7 @@ impl VmMachine {
         else {
             return Action::Wait(None);
         };
-        if let Some(action) = self.next_migration_action(&assignment) {
+        if let Some(action) = self.next_migration_action(&assignment, host) {
             return action;
         }
         match &self.upload {
@@ -112,7 +112,13 @@ impl VmMachine {
             }
             Some(_) => Action::Wait(None),
             None if self.is_save_unarchived() => self.next_measurement_action(&assignment, host),
-            None if self.is_eviction_accepted() || assignment.pending_checkpoint.is_some() => {
+            None if self.migration.is_some() && !self.is_rewrite_required(&assignment) => {
+                self.next_checkpoint_action(assignment, measurement, host)
+            }
+            None if self.is_eviction_accepted()
+                || self.migration.is_some()
+                || assignment.pending_checkpoint.is_some() =>
+            {
                 self.start_upload(assignment, host)
             }
             None => self.next_checkpoint_action(assignment, measurement, host),
@@ -207,7 +213,7 @@ impl VmMachine {
     }
 
     /// Applies what a new assignment says about the saved snapshot.
-    pub(super) fn apply_saved_snapshot(&mut self, assignment: &Assignment, now: Instant) {
+    pub(super) fn apply_saved_snapshot(&mut self, assignment: &Assignment) {
         if assignment.is_rewrite_required && self.damage == Damage::Unreported {
             self.damage = Damage::Reported;
         }
@@ -216,7 +222,7 @@ impl VmMachine {
             return;
         };
         (self.may_have_unrecorded_packs, self.is_parent_untracked) = (false, false);
-        self.checkpoints.record_upload(upload.start_time, now);
+        self.checkpoints.record_save();
         if upload.basis == SnapshotBasis::Full {
             self.damage = Damage::None;
         }

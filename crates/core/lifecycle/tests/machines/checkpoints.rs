@@ -292,10 +292,10 @@ fn list_required_upload_times(upload_duration: Duration) -> Vec<u64> {
 }
 
 #[test]
-fn max_unsaved_age_leaves_time_for_the_upload_and_backs_off_on_a_congested_store() {
-    assert_eq!(list_required_upload_times(SECOND), [30, 60, 90]);
-    assert_eq!(list_required_upload_times(10 * SECOND), [30, 50, 70]);
-    assert_eq!(list_required_upload_times(30 * SECOND), [30, 70, 110]);
+fn max_unsaved_age_leaves_half_for_the_upload_and_never_pauses_after_a_slow_one() {
+    assert_eq!(list_required_upload_times(SECOND), [20, 40, 60]);
+    assert_eq!(list_required_upload_times(10 * SECOND), [20, 40, 60]);
+    assert_eq!(list_required_upload_times(30 * SECOND), [20, 50, 80]);
 }
 
 /// Returns an agent whose drain a return has deferred, and whose VM has served for long enough.
@@ -342,4 +342,9 @@ fn deferred_drain_of_a_steady_writer_is_ready_after_six_rounds() {
     (0..6).for_each(|_| agent.run_drain_round(100));
     assert!(matches!(agent.measure_sizes(100, 1000), Action::Wait(_)));
     assert_eq!(agent.get_pending_event(), Some(VmEvent::DrainReady));
+}
+
+#[test]
+fn restored_vm_inherits_no_writes_from_an_earlier_agent() {
+    assert!(!start_agent().machine.may_have_inherited_writes());
 }

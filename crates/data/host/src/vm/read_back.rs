@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, select_biased};
 use sandplane_lifecycle::{Observation, ReadBackPlan, ReadBackWork, SnapshotRef};
 use sandplane_runtime::Task;
 use sandplane_snapshot::ReadBackProgress;
@@ -77,7 +78,17 @@ async fn read_back(
     progress: Arc<ReadBackProgress>,
 ) {
     let missing_pages = fetch_missing_pages(&host, &slot).await.unwrap_or_default();
-    let observation = match host.engine.read_back(&plan, &missing_pages, &progress).await {
+    let report_progress = async {
+        loop {
+            progress.wait_for_verified_pack().await;
+            slot.machine.lock().record_read_back_progress(host.runtime.now());
+        }
+    };
+    let result = select_biased! {
+        result = host.engine.read_back(&plan, &missing_pages, &progress).fuse() => result,
+        result = report_progress.fuse() => result,
+    };
+    let observation = match result {
         Err(error) if plan.is_final => {
             record_coverage("read_back_found_damage");
             tracing::warn!(vm = %slot.key, %error, "an inherited pack is unusable; rewriting");

@@ -12,6 +12,7 @@ use sandplane_lifecycle::{
 };
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{VmStart, read_vm_origin};
+use sandplane_testpoint::is_bug_planted;
 use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
 use crate::host::{Host, VmSlot};
@@ -46,6 +47,9 @@ struct VmTask {
     /// The saved snapshot at the restore. `None` if an earlier agent restored the VM.
     restored_base: Option<Option<SnapshotId>>,
     read_backs: ReadBackRunner,
+    /// The measurement that a signal has interrupted. Repeating it at each signal would fill the VM's queue of
+    /// commands, and no checkpoint would start.
+    measurement: Option<BoxFuture<'static, Result<DirtySizes, VmError>>>,
 }
 
 /// Drives a VM until it is destroyed.
@@ -59,6 +63,7 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         backoff: None,
         restored_base: None,
         read_backs: ReadBackRunner::default(),
+        measurement: None,
     };
     let mut storage_task = None;
     let mut policy_follower = PolicyFollower::default();
@@ -70,6 +75,11 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         });
         policy_follower.follow_assignment(&task.host, &task.slot);
         let actions = task.host.with_machine(&task.slot, VmMachine::next_actions);
+        if !matches!(actions.last(), Some(Action::MeasureDirtySizes { .. }))
+            || is_bug_planted("r23_signal_restarts_measurement")
+        {
+            task.measurement = None;
+        }
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
         for action in actions {
@@ -86,6 +96,9 @@ impl VmTask {
         match action {
             Action::SetUploadPriority(priority) => {
                 host.engine.set_upload_priority(&slot.upload_handle, priority);
+            }
+            Action::SetUploadHasDeadline(has_deadline) => {
+                host.engine.set_upload_has_deadline(&slot.upload_handle, has_deadline);
             }
             Action::RecordPause(duration) => host.eviction_pauses.observe(duration.as_secs_f64()),
             Action::PersistUpload(snapshot) => keep_stored_snapshot(host, slot, snapshot),
@@ -124,15 +137,18 @@ impl VmTask {
                 .await
                 .map(|()| Observation::Frozen),
             Action::MeasureDirtySizes { saved } => {
-                let measurement = measure_dirty_sizes(get_vm(&slot), saved, self.restored_base);
+                let mut measurement = self.measurement.take().unwrap_or_else(|| {
+                    measure_dirty_sizes(get_vm(&slot), saved, self.restored_base).boxed()
+                });
                 // A VM that does not answer must not delay the reaction to a new input.
                 let first = async {
                     select_biased! {
-                        sizes = measurement.fuse() => sizes.map(Some),
+                        sizes = measurement.as_mut().fuse() => sizes.map(Some),
                         () = slot.task_signal.notified().fuse() => Ok(None),
                     }
                 };
                 let result = self.run_driver_operation("count dirty pages", first).await;
+                self.measurement = (result == Some(None)).then_some(measurement);
                 result.unwrap_or(Some(DirtySizes::default())).map(Observation::DirtySizes)
             }
             Action::Upload(plan) => {

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sandplane_runtime::{Instant, Runtime};
-use sandplane_testpoint::record_coverage;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::ObjectCache;
 use crate::io::{IoClass, Permit, PrioritySemaphore};
@@ -83,6 +83,9 @@ impl ObjectCache {
     where
         F: Future + Send + 'static,
     {
+        if is_bug_planted("r23_save_waits_for_disk") {
+            return Some(operation(self.clone()).await);
+        }
         let slots = &self.bulk_disk_slots;
         if !slots.is_stalled() {
             let stall = pin!(self.runtime.timeout(timeout, slots.wait_until_stalled()));

@@ -14,6 +14,8 @@ use tokio::sync::Notify;
 pub struct UploadStatus {
     /// The priority of the upload's next pack.
     pub priority: UploadPriority,
+    /// Whether a write's `max_unsaved_age` depends on the upload.
+    pub has_deadline: bool,
     /// Uncompressed size of the capture.
     pub captured_bytes: u64,
     /// The part of `captured_bytes` that is stored or was found redundant.
@@ -76,6 +78,10 @@ impl UploadHandle {
     /// Returns whether `priority` differs from the previous one.
     pub(super) fn replace_priority(&self, priority: UploadPriority) -> bool {
         std::mem::replace(&mut self.0.status.lock().priority, priority) != priority
+    }
+
+    pub(super) fn set_has_deadline(&self, has_deadline: bool) {
+        self.0.status.lock().has_deadline = has_deadline;
     }
 
     /// Starts the progress of an upload of `captured_bytes`.

@@ -137,6 +137,11 @@ impl SnapshotEngine {
         self.shared.upload_scheduler.set_priority(handle, priority);
     }
 
+    /// Sets whether the upload that has, or will be given, `handle` may use the share that is reserved for deadlines.
+    pub fn set_upload_has_deadline(&self, handle: &UploadHandle, has_deadline: bool) {
+        self.shared.upload_scheduler.set_has_deadline(handle, has_deadline);
+    }
+
     /// Returns how many packs of ordinary priority the engine currently uploads at a time.
     pub fn get_upload_window(&self) -> u32 {
         self.shared.upload_scheduler.get_window_size()

@@ -1,6 +1,10 @@
 //! Decides which upload builds and sends the next pack, within the engine's memory limit and its
 //! congestion window.
+//!
+//! Uploads with a deadline may always use the background share of the window, whatever else is in flight. They
+//! take no more than that from uploads for which a client waits, so a congested store still ends its evictions.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +20,10 @@ use crate::{EngineConfig, UploadOrder};
 
 /// One grant in this many goes to the longest waiter whatever its priority, so none starves.
 const GRANTS_PER_ROTATION: u64 = 16;
+/// The packs of uploads with a deadline may exceed the memory limit by the limit divided by this.
+const DEADLINE_MEMORY_DIVISOR: u64 = 8;
+/// A pack with a deadline does not wait for one that is more than this many times as large.
+const MAX_SIZE_RATIO: u64 = 4;
 
 pub(crate) struct UploadScheduler {
     state: Mutex<State>,
@@ -24,7 +32,7 @@ pub(crate) struct UploadScheduler {
 struct State {
     order: UploadOrder,
     capacity_bytes: u64,
-    free_bytes: u64,
+    used_bytes: u64,
     window: Window,
     /// Permits that hold a slot of the window.
     request_count: u32,
@@ -42,7 +50,11 @@ struct Holding {
     held_bytes: u64,
     /// Memory that the next grant adds.
     pending_bytes: u64,
+    /// The memory that the batch has requested, which is proportional to its size.
+    batch_bytes: u64,
     has_slot: bool,
+    /// Whether its slot counts against the background share of the window.
+    is_background: bool,
     grant_signal: Arc<Notify>,
 }
 
@@ -68,7 +80,7 @@ impl UploadScheduler {
         let state = State {
             order: config.upload_order,
             capacity_bytes,
-            free_bytes: capacity_bytes,
+            used_bytes: 0,
             window: Window::new(config.max_requests),
             request_count: 0,
             permits: BTreeMap::new(),
@@ -93,6 +105,10 @@ impl UploadScheduler {
         }
     }
 
+    pub(super) fn set_has_deadline(&self, handle: &UploadHandle, has_deadline: bool) {
+        self.update(|_| handle.set_has_deadline(has_deadline));
+    }
+
     /// Waits for a slot and for `bytes`. A request above the capacity waits for all memory.
     pub(super) async fn acquire_permit(
         self: &Arc<Self>,
@@ -105,7 +121,9 @@ impl UploadScheduler {
                 upload: upload.clone(),
                 held_bytes: 0,
                 pending_bytes: bytes.min(state.capacity_bytes),
+                batch_bytes: bytes,
                 has_slot: false,
+                is_background: false,
                 grant_signal: Arc::default(),
             };
             state.permits.insert(id, holding);
@@ -120,8 +138,8 @@ impl UploadScheduler {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = change(&mut state);
-        while let Some(index) = state.select_waiter() {
-            state.grant_permit(index);
+        while let Some((index, is_reserved)) = state.select_grant() {
+            state.grant_permit(index, is_reserved);
         }
         output
     }
@@ -137,9 +155,44 @@ impl State {
         self.permits.get_mut(&id).expect("a permit's holding exists until it is dropped")
     }
 
-    /// Returns the index in `queue` of the waiter that can and should be served now.
-    fn select_waiter(&self) -> Option<usize> {
+    /// Returns the index in `queue` of the waiter to serve now, and whether only its deadline selects it.
+    fn select_grant(&self) -> Option<(usize, bool)> {
         let is_rotation = self.grant_count % GRANTS_PER_ROTATION == GRANTS_PER_ROTATION - 1;
+        let select_reserved = || Some((self.select_deadline_waiter(is_rotation)?, true));
+        let select_ordinary = || Some((self.select_waiter(is_rotation)?, false));
+        match is_rotation {
+            true => select_ordinary().or_else(select_reserved),
+            false => select_reserved().or_else(select_ordinary),
+        }
+    }
+
+    /// Returns the index in `queue` of the waiter with a deadline that the background share has room for.
+    fn select_deadline_waiter(&self, is_rotation: bool) -> Option<usize> {
+        let limit = self.window.get_limit(UploadPriority::Background) as usize;
+        let max_bytes = self.capacity_bytes + self.capacity_bytes / DEADLINE_MEMORY_DIVISOR;
+        let holders = self.permits.values().filter(|it| it.has_slot && it.is_background);
+        let holder_sizes: Vec<_> = holders.map(|it| it.batch_bytes).collect();
+        let rank_waiter = |(index, id): (usize, &u64)| {
+            let Holding { upload, pending_bytes, batch_bytes, .. } = &self.permits[id];
+            let status = upload.handle.get_status();
+            let competitors =
+                holder_sizes.iter().filter(|&&size| size <= batch_bytes * MAX_SIZE_RATIO);
+            let is_eligible = status.has_deadline
+                && competitors.count() < limit
+                && self.used_bytes + pending_bytes <= max_bytes;
+            // The lowest priority has no other share, and the smallest remainders meet the most deadlines.
+            let rank = (
+                Reverse(status.priority),
+                status.captured_bytes - status.stored_bytes,
+                upload.number,
+            );
+            is_eligible.then_some(((!is_rotation).then_some(rank), index))
+        };
+        self.queue.iter().enumerate().filter_map(rank_waiter).min().map(|(_, index)| index)
+    }
+
+    /// Returns the index in `queue` of the waiter that the window has room for, by priority.
+    fn select_waiter(&self, is_rotation: bool) -> Option<usize> {
         let mut waiters: Vec<_> = (self.queue.iter().enumerate())
             .map(|(index, id)| {
                 let Holding { upload, pending_bytes, .. } = &self.permits[id];
@@ -160,14 +213,14 @@ impl State {
             waiters.sort_unstable();
         }
         let (.., index, pending_bytes) = waiters[0];
-        if pending_bytes <= self.free_bytes {
+        if pending_bytes <= self.capacity_bytes.saturating_sub(self.used_bytes) {
             return Some(index);
         }
         // Packs that wait to be sent again hold the memory that the first waiter needs.
         waiters.into_iter().find_map(|(.., index, bytes)| (bytes == 0).then_some(index))
     }
 
-    fn grant_permit(&mut self, index: usize) {
+    fn grant_permit(&mut self, index: usize, is_reserved: bool) {
         if index > 0 {
             record_coverage("upload_overtook_another");
         }
@@ -176,8 +229,10 @@ impl State {
         let bytes = std::mem::take(&mut holding.pending_bytes);
         holding.held_bytes += bytes;
         holding.has_slot = true;
+        holding.is_background = is_reserved
+            || holding.upload.handle.get_status().priority == UploadPriority::Background;
         holding.grant_signal.notify_one();
-        self.free_bytes -= bytes;
+        self.used_bytes += bytes;
         self.request_count += 1;
         // A retry that overtakes a waiter for memory does not use up that waiter's rotation.
         self.grant_count += u64::from(bytes > 0 || index == 0);
@@ -193,7 +248,7 @@ impl State {
         let holding = self.get_holding(id);
         let excess = holding.held_bytes.saturating_sub(bytes);
         holding.held_bytes -= excess;
-        self.free_bytes += excess;
+        self.used_bytes -= excess;
     }
 }
 

@@ -26,6 +26,7 @@ mod resumes;
 mod tenants;
 mod truth;
 mod undisturbed;
+mod unsaved_age;
 mod vms;
 mod waits;
 
@@ -48,6 +49,7 @@ pub(crate) use self::leases::Obstacle;
 pub(crate) use self::objects::{parse_session_key, parse_writer};
 pub(crate) use self::restore::create_inline_runtime;
 pub(crate) use self::truth::{Contents, SessionTruth, VmTruth};
+pub(crate) use self::unsaved_age::watch_unsaved_ages;
 pub(crate) use self::vms::find_intent;
 use crate::metrics::{Annotation, Metrics, MetricsRecorder};
 use crate::timeline::Timeline;
@@ -128,6 +130,7 @@ pub(crate) struct MonitorState {
     expiry_deadline: Duration,
     pub(crate) settling_time: Option<Duration>,
     damage: integrity::DamageLog,
+    pub(crate) fault_log: unsaved_age::FaultLog,
     /// The machine and key of each repair in flight.
     repair_puts: Vec<(String, String)>,
     /// The drain or undrain that each host has applied last.

@@ -32,6 +32,7 @@ use sandplane_workload::{RandomLoad, RandomLoadConfig};
 use self::automatic_rollback::AutomaticRollback;
 pub use self::coverage::{EXPECTED_COVERAGE, MIN_SEEDS_FOR_COVERAGE};
 use self::family::Family;
+use crate::monitor::watch_unsaved_ages;
 use crate::{
     Cluster, ClusterConfig, ClusterSimulation, Fault, FaultKind, Node, RunOptions, RunReport,
     Violation, compute_settling_bound, inject_faults, shrink_faults,
@@ -115,6 +116,7 @@ impl Plan {
         }
         self.prepare_cluster(cluster).await;
         let _archive_check = cluster.operator_runtime().spawn(cluster.clone().watch_archive());
+        let _age_check = cluster.operator_runtime().spawn(watch_unsaved_ages(cluster.clone()));
 
         let automatic_rollback = AutomaticRollback::new(self, cluster);
         let family = Family::new(self, cluster);

@@ -19,7 +19,7 @@ use crate::script::{FIRST_HOST, Script, create_config, run_script, run_script_wi
 const DESTINATION: Node = Node::Host(2);
 
 /// Checks that `steps` pass, and that with `bug` they fail with `expected_message`.
-fn run_with_bug(
+pub(crate) fn run_with_bug(
     config: &ClusterConfig,
     (bug, expected_message): (&'static str, &str),
     steps: impl AsyncFn(&Script),
@@ -35,7 +35,7 @@ fn create_migrating_config() -> ClusterConfig {
 }
 
 impl Script {
-    async fn migrate(&self) -> Result<Session, ClientError> {
+    pub(crate) async fn migrate(&self) -> Result<Session, ClientError> {
         let request = MigrateSession { epoch: self.get_session().await.epoch, host: None };
         self.client.migrate_session(&self.id, &request).await
     }
@@ -46,7 +46,7 @@ impl Script {
         })
     }
 
-    fn delay_migration_requests(&self, delay: Duration) {
+    pub(crate) fn delay_migration_requests(&self, delay: Duration) {
         self.cluster.world().network().set_filter(move |message| {
             (message.path == MIGRATION_PATH && !message.is_response)
                 .then_some(MessageAction::Delay(delay))

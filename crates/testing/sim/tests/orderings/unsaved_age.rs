@@ -2,13 +2,21 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use sandplane_lifecycle::{CheckpointPolicy, SessionState};
-use sandplane_protocol::api::ResumeSession;
+use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::guest::{ByteRange, Device};
 use sandplane_sim::ClusterConfig;
+use sandplane_throttle::{ByteSize, StoreProfile};
+use sandplane_workload::history::GuestRequest;
+use sandplane_workload::{Entropy, Extent, Fill};
 
+use crate::migrations::run_with_bug;
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
 const MAX_AGE_SECONDS: u64 = CheckpointPolicy::DEFAULT.max_unsaved_age.as_secs();
+const MAX_AGE: Duration = CheckpointPolicy::DEFAULT.max_unsaved_age;
+const OVERDUE_MESSAGE: &str = "no snapshot was saved";
 
 fn create_default_config() -> ClusterConfig {
     let mut config = create_config();
@@ -28,6 +36,54 @@ impl Script {
             self.sleep(Duration::from_secs(1)).await;
             self.write_page(0).await;
         }
+    }
+
+    fn set_store_profile(&self, profile: StoreProfile) {
+        self.cluster.store().model().set_profile(profile).unwrap();
+    }
+
+    /// Runs `step` repeatedly for `duration`, and checks that no `MAX_AGE` passes without a new snapshot.
+    async fn check_periodic_saves(&self, duration: Duration, step: impl AsyncFn()) {
+        let world = self.cluster.world();
+        let get_saved_id =
+            || self.cluster.read_committed_state(|it| it.get_session(&self.id).unwrap().saved_id());
+        let (end_time, mut last_save) = (world.now() + duration, (get_saved_id(), world.now()));
+        while world.now() < end_time {
+            step().await;
+            let age = world.now() - last_save.1;
+            assert!(age < MAX_AGE, "{OVERDUE_MESSAGE} in {age:?}");
+            if get_saved_id() != last_save.0 {
+                last_save = (get_saved_id(), world.now());
+            }
+        }
+    }
+
+    /// Like [`Self::check_periodic_saves`], with one write a second to the present binding, while `action` runs.
+    async fn check_saves_during(&self, duration: Duration, action: impl Future<Output = ()>) {
+        let route = self.session.open_bound_route(&self.get_session().await).unwrap();
+        let write = async || {
+            let range = ByteRange { device: Device::Memory, offset: 0, length: 4096 };
+            let fill =
+                Fill { key: self.cluster.world().now().as_nanos() as u64, entropy: Entropy::MAX };
+            self.session
+                .send_guest_request(&route, GuestRequest::Write(Extent { range, fill }))
+                .await
+                .unwrap();
+            self.sleep(Duration::from_secs(1)).await;
+        };
+        join(self.check_periodic_saves(duration, write), action).await;
+    }
+
+    /// Saves pages whose read-back then takes over a minute.
+    async fn prepare_slow_read_back(&self) {
+        for page_index in 1..8 {
+            self.write_page(page_index).await;
+        }
+        self.save_checkpoint().await;
+        self.set_store_profile(StoreProfile {
+            download_bandwidth: Some(ByteSize(400)),
+            ..StoreProfile::default()
+        });
     }
 
     /// Crashes the VM, accepts the rollback, and returns the number of writes that it has lost.
@@ -69,7 +125,7 @@ fn the_last_writes_of_a_burst_are_saved_within_the_default_age() {
 fn an_owner_raises_the_bound_and_turns_it_off() {
     run_script(&create_default_config(), &[], async |script| {
         script.save_checkpoint().await;
-        script.client.set_max_unsaved_age(&script.id, Some(120)).await.unwrap();
+        script.client.set_max_unsaved_age(&script.id, Some(130)).await.unwrap();
         script.rewrite_page(60).await;
         assert_eq!(script.count_writes_lost_in_crash().await, 60);
         script.rewrite_page(200).await;
@@ -87,7 +143,7 @@ fn pins_on_a_stalled_disk_block_neither_checkpoints_nor_the_eviction() {
     config.engine.pins_packs = true;
     // Each page has its own pack, so the pins occupy every disk slot.
     (config.engine.pack_bytes, config.engine.frame_bytes) = (4096, 4096);
-    run_script(&config, &[], async |script| {
+    run_with_bug(&config, ("r23_save_waits_for_disk", "waiting for state idle"), async |script| {
         for page_index in 1..8 {
             script.write_page(page_index).await;
         }
@@ -103,5 +159,138 @@ fn pins_on_a_stalled_disk_block_neither_checkpoints_nor_the_eviction() {
         script.start_eviction().await;
         script.check_saved_contents().await;
         script.sleep(stall_end - script.cluster.world().now()).await;
+    });
+}
+
+#[test]
+fn restarts_of_the_agent_do_not_restart_the_age() {
+    let bug = ("r23_restart_resets_age", OVERDUE_MESSAGE);
+    run_with_bug(&create_default_config(), bug, async |script| {
+        script.save_checkpoint().await;
+        let restart_agent = async || {
+            script.rewrite_page(8).await;
+            script.cluster.kill_node(FIRST_HOST);
+            script.cluster.start_node(FIRST_HOST);
+            script.sleep(Duration::from_secs(2)).await;
+        };
+        script.check_periodic_saves(3 * MAX_AGE, restart_agent).await;
+    });
+}
+
+#[test]
+fn an_upload_of_almost_half_the_age_ends_in_time_after_a_small_one() {
+    run_script(&create_default_config(), &[], async |script| {
+        script.save_checkpoint().await;
+        let upload_bandwidth = Some(ByteSize(8 * 4096 / 12));
+        script.set_store_profile(StoreProfile { upload_bandwidth, ..StoreProfile::default() });
+        for page_index in 0..8 {
+            script.write_page(page_index).await;
+        }
+        script.check_saves_during(MAX_AGE + Duration::from_secs(2), async {}).await;
+    });
+}
+
+#[test]
+fn a_store_outage_delays_no_checkpoint_after_its_end() {
+    run_script(&create_default_config(), &[], async |script| {
+        script.set_store_blocked(FIRST_HOST, true);
+        script.rewrite_page(3 * MAX_AGE_SECONDS).await;
+        script.set_store_blocked(FIRST_HOST, false);
+        script.rewrite_page(MAX_AGE_SECONDS / 2).await;
+        assert!(script.count_writes_lost_in_crash().await < MAX_AGE_SECONDS);
+    });
+}
+
+#[test]
+fn a_draining_vm_is_saved_while_it_serves_during_its_read_back() {
+    let bug = ("r23_drain_suspends_age", OVERDUE_MESSAGE);
+    run_with_bug(&create_default_config(), bug, async |script| {
+        script.prepare_slow_read_back().await;
+        script.check_saves_during(2 * MAX_AGE, script.start_drain()).await;
+        script.set_store_profile(StoreProfile::default());
+        assert!(!script.wait_for_state(SessionState::Idle).await.rollback_required);
+    });
+}
+
+#[test]
+fn a_migration_outlasts_a_long_read_back_and_its_source_is_saved_meanwhile() {
+    let mut config = create_default_config();
+    (config.engine.pack_bytes, config.engine.frame_bytes) = (4096, 4096);
+    config.engine.operation_concurrency = 1;
+    let bug = ("r23_migration_read_back_suspends_age", OVERDUE_MESSAGE);
+    run_with_bug(&config, bug, async |script| {
+        script.prepare_slow_read_back().await;
+        let check_saves = async {
+            script.check_saves_during(2 * MAX_AGE, async {}).await;
+            script.set_store_profile(StoreProfile::default());
+        };
+        let (migrated, ()) = join(script.migrate(), check_saves).await;
+        assert_eq!(migrated.unwrap().host, Some(script.cluster.get_host_id(2)));
+    });
+}
+
+#[test]
+fn consecutive_migrations_delay_a_checkpoint_only_once() {
+    let bug = ("r23_migrations_cancel_checkpoints", OVERDUE_MESSAGE);
+    run_with_bug(&create_default_config(), bug, async |script| {
+        script.save_checkpoint().await;
+        let upload_bandwidth = Some(ByteSize(8192));
+        script.set_store_profile(StoreProfile { upload_bandwidth, ..StoreProfile::default() });
+        script.delay_migration_requests(Duration::from_millis(500));
+        let migrate = async || {
+            script.write_page(0).await;
+            script.migrate().await.unwrap();
+        };
+        script.check_periodic_saves(3 * MAX_AGE, migrate).await;
+    });
+}
+
+#[test]
+fn a_small_checkpoint_does_not_wait_for_a_wave_of_evict_calls() {
+    const WAVE_BYTES: u64 = 1 << 20;
+    let mut config = create_default_config();
+    (config.host_count, config.engine.pack_bytes, config.engine.frame_bytes) = (1, 128 << 10, 4096);
+    config.store.stall_timeout = MAX_AGE;
+    run_with_bug(&config, ("r23_upload_ignores_deadline", OVERDUE_MESSAGE), async |script| {
+        let mut sessions = Vec::new();
+        for index in 0..8 {
+            let id = format!("wave-{index}").parse().unwrap();
+            let request =
+                CreateSession { id, disk_bytes: Some(WAVE_BYTES), ..script.build_create_request() };
+            sessions.push(script.client.create_session(&request).await.unwrap());
+            let range = ByteRange { device: Device::Disk, offset: 0, length: WAVE_BYTES };
+            let data = Extent { range, fill: Fill { key: index, entropy: Entropy::MAX } }
+                .generate_bytes()
+                .into();
+            script.client.open_guest(&request.id).write(Device::Disk, 0, data).await.unwrap();
+        }
+        script.save_checkpoint().await;
+        let upload_bandwidth = Some(ByteSize(80_000));
+        script.set_store_profile(StoreProfile { upload_bandwidth, ..StoreProfile::default() });
+        let evict_sessions = async {
+            for session in &sessions {
+                script.client.evict_session(&session.id, session.epoch).await.unwrap();
+            }
+        };
+        script.check_saves_during(3 * MAX_AGE, evict_sessions).await;
+        script.set_store_profile(StoreProfile::default());
+    });
+}
+
+#[test]
+fn frequent_resumes_of_an_active_session_delay_no_checkpoint() {
+    let mut config = create_default_config();
+    config.vm_latencies.control = Duration::from_millis(200)..=Duration::from_millis(200);
+    run_with_bug(&config, ("r23_signal_restarts_measurement", OVERDUE_MESSAGE), async |script| {
+        script.save_checkpoint().await;
+        let duration = MAX_AGE + Duration::from_secs(2);
+        let resume_repeatedly = async {
+            let end_time = script.cluster.world().now() + duration;
+            while script.cluster.world().now() < end_time {
+                script.resume_session(None).await;
+                script.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        script.check_saves_during(duration, resume_repeatedly).await;
     });
 }

@@ -61,7 +61,9 @@ impl VmEvent {
             Self::EvictionRefused(attempt) => Some(*attempt),
             Self::SnapshotStored(stored) => match stored.purpose {
                 SnapshotPurpose::Eviction(attempt) => Some(attempt),
-                SnapshotPurpose::Checkpoint | SnapshotPurpose::Exit => None,
+                SnapshotPurpose::Checkpoint
+                | SnapshotPurpose::Exit
+                | SnapshotPurpose::MigrationBase => None,
             },
             _ => None,
         }

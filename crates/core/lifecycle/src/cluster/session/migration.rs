@@ -252,6 +252,22 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Replaces the destination's VM of any migration in progress, since it has restored a former saved snapshot.
+    pub(crate) fn restart_migration(&self, session: &mut Session) {
+        let Some(Migration { destination, .. }) = session.get_migration().cloned() else { return };
+        let is_drain = session.extension().migration.is_departure_requested;
+        if self.start_migration(session, Some(&destination.host), &[]).is_ok()
+            || (is_drain && self.start_migration(session, None, &[]).is_ok())
+        {
+            record_coverage("migration_restarted");
+            session.retire(destination, false);
+        } else {
+            session.abort_migration(
+                "the source saved a checkpoint first, and that host has no room to restore it",
+            );
+        }
+    }
+
     /// Begins to move the activated VM of `session` off its draining host.
     pub(crate) fn request_departure(&self, session: &mut Session) {
         let inventory = session

@@ -209,6 +209,13 @@ impl Transaction<'_> {
             VmEvent::SnapshotStored(_)
                 if self.state.get_seal_index().is_some()
                     && !is_bug_planted("r15_former_store_snapshot_is_recorded") => {}
+            VmEvent::SnapshotStored(stored) if stored.purpose == SnapshotPurpose::MigrationBase => {
+                let previous_id = session.saved_id();
+                self.record_snapshot(session, stored, unix_millis);
+                if session.saved_id() != previous_id {
+                    self.restart_migration(session);
+                }
+            }
             // The destination restores the saved snapshot, and receives only the later writes.
             VmEvent::SnapshotStored(_)
                 if is_migrating && !is_bug_planted("r33_base_is_replaced") => {}
@@ -316,7 +323,7 @@ impl Transaction<'_> {
         let saved = session.saved.as_deref();
         let saved_id = saved.map(|saved| saved.id);
         let is_final = match stored.purpose {
-            SnapshotPurpose::Checkpoint => false,
+            SnapshotPurpose::Checkpoint | SnapshotPurpose::MigrationBase => false,
             SnapshotPurpose::Eviction(attempt)
                 if attempt == session.attempt && vm.eviction.is_some() =>
             {

@@ -1,0 +1,282 @@
+//! Checking throughout a run that each session's acknowledged writes are saved in time (R23).
+//!
+//! A host must capture a write within half of `max_unsaved_age`. The other half is for the upload. So each session
+//! has a clock that stops while its host cannot start a capture, and a write's age is read from that clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use sandplane_lifecycle::{Epoch, Incarnation, Intent, MigrationVms, Session, SnapshotId, VmId};
+use sandplane_testpoint::record_coverage;
+
+use super::{Finding, MonitorState, SessionTruth, require};
+use crate::{Cluster, FaultKind, Node};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Without a fault, a report is committed and its host has the new assignment within this time.
+const ASSIGNMENT_DELAY: Duration = Duration::from_secs(1);
+/// A fault's delayed messages, stalled operations and retry delays end within this time after it.
+const FAULT_RECOVERY_TIME: Duration = Duration::from_secs(16);
+/// One measurement counts twice, can wait for another operation, and can be repeated once.
+const OPERATIONS_PER_CAPTURE: u32 = 6;
+
+/// The faults that the next sample must consider, also if they have ended since the previous one.
+#[derive(Default)]
+pub(crate) struct FaultLog {
+    active: Vec<FaultKind>,
+    recent: Vec<FaultKind>,
+}
+
+impl FaultLog {
+    pub(crate) fn set_active_faults(&mut self, faults: Vec<FaultKind>) {
+        self.recent.extend(faults.iter().cloned());
+        self.active = faults;
+    }
+
+    fn take_recent_faults(&mut self) -> Vec<FaultKind> {
+        std::mem::replace(&mut self.recent, self.active.clone())
+    }
+}
+
+/// How a fault can delay the captures of one host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Obstruction {
+    /// The host may not learn that its upload is recorded, or of any other change of its assignment.
+    Assignments,
+    /// The host may be unable to capture a VM.
+    Captures,
+}
+
+/// Returns how `kind` affects host `number`. The effects of an agent's restart, of a drain and of the store's
+/// speed on a VM are read from the state instead.
+fn find_obstruction(kind: &FaultKind, number: usize) -> Option<Obstruction> {
+    let is_other_host = kind.clone().find_host().is_some_and(|other| other != number);
+    match kind {
+        FaultKind::Partition { .. } => Some(Obstruction::Assignments),
+        FaultKind::WrongStore(_) | FaultKind::DamagedObjects(..) | FaultKind::DamagedReads(_) => {
+            Some(Obstruction::Captures)
+        }
+        _ if is_other_host => None,
+        FaultKind::Pause(Node::Host(_))
+        | FaultKind::FullDisk(Node::Host(_))
+        | FaultKind::Suspend(_)
+        | FaultKind::StoppedVms(_)
+        | FaultKind::EndedCaptures(_)
+        | FaultKind::LostPages(..)
+        | FaultKind::VmErrors(..)
+        | FaultKind::CorruptHostReads(_) => Some(Obstruction::Captures),
+        FaultKind::Crash { node: Node::Host(_), .. }
+        | FaultKind::StalledSync(Node::Host(_))
+        | FaultKind::FailedSync(Node::Host(_))
+        | FaultKind::VmCrash(_)
+        | FaultKind::MessageDuplication(_)
+        | FaultKind::WallClockStep(..)
+        | FaultKind::Verification
+        | FaultKind::Drain(_)
+        | FaultKind::StoreErrors(_)
+        | FaultKind::StoreThrottling(_)
+        | FaultKind::StoreCongestion(_)
+        | FaultKind::StoreOutage
+        | FaultKind::StorePartition(_) => None,
+        _ => Some(Obstruction::Assignments),
+    }
+}
+
+/// The part of a session whose changes its host must learn of before it can start a capture.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Version {
+    epoch: Epoch,
+    incarnation: Incarnation,
+    saved_id: Option<SnapshotId>,
+    newest_capture: Option<SnapshotId>,
+    migration: Option<MigrationVms>,
+    max_age: Duration,
+}
+
+/// The writes that were acknowledged between two samples.
+struct Writes {
+    last_sequence: u64,
+    /// True time of the sample.
+    time: Duration,
+    /// The session's clock at the sample.
+    clock: Duration,
+    /// Number of migrations that have moved them.
+    migration_count: u32,
+}
+
+#[derive(Default)]
+struct SessionWatch {
+    vm: Option<VmId>,
+    version: Option<Version>,
+    /// The sum of the times in which the host could have started a capture.
+    clock: Duration,
+    /// The host may have an outdated assignment until then.
+    outdated_until: Duration,
+    unsaved_writes: VecDeque<Writes>,
+    /// The last sample without the migration in progress.
+    migration_start: Duration,
+}
+
+/// The times until which faults can affect one host.
+#[derive(Clone, Copy, Default)]
+struct ObstructionEnds {
+    assignments: Duration,
+    captures: Duration,
+}
+
+/// Samples every session. Never completes.
+pub(crate) async fn watch_unsaved_ages(cluster: Cluster) {
+    let mut watches = BTreeMap::<_, SessionWatch>::new();
+    let mut ends = vec![ObstructionEnds::default(); cluster.config().host_count];
+    let mut replica_count = 0;
+    loop {
+        cluster.world().sleep(SAMPLE_INTERVAL).await;
+        let (now, faults) =
+            (cluster.world().now(), cluster.monitor().state.lock().fault_log.take_recent_faults());
+        let running_count =
+            cluster.list_replicas().filter(|&node| cluster.is_running(node)).count();
+        let has_replica_change =
+            std::mem::replace(&mut replica_count, running_count) != running_count;
+        for (number, ends) in (1..).zip(&mut ends) {
+            let has_obstruction = |expected| {
+                faults.iter().any(|kind| find_obstruction(kind, number) == Some(expected))
+            };
+            if has_obstruction(Obstruction::Captures) {
+                ends.captures = now + FAULT_RECOVERY_TIME;
+            }
+            if has_obstruction(Obstruction::Assignments) || has_replica_change {
+                ends.assignments = now + FAULT_RECOVERY_TIME;
+            }
+        }
+        let running_hosts: Vec<_> =
+            (1..=ends.len()).map(|it| cluster.is_running(Node::Host(it))).collect();
+        let MonitorState { committed, sessions, .. } = &*cluster.monitor().state.lock();
+        for (id, truth) in sessions {
+            let (record, vm) = (committed.get_session(id), truth.get_activated_vm());
+            let vm = vm.filter(|vm| vm.process.is_some() && !vm.is_discarded);
+            let Some((record, vm)) =
+                record.zip(vm).filter(|_| committed.recovery_phase().is_none())
+            else {
+                watches.remove(id);
+                continue;
+            };
+            let incarnation =
+                committed.get_host(&cluster.get_host_id(vm.host)).map(|host| host.incarnation());
+            let agent = incarnation.filter(|_| running_hosts[vm.host - 1]);
+            let watch = watches.entry(id.clone()).or_default();
+            let result = watch.check_sample(&cluster, (&record, truth), agent, ends[vm.host - 1]);
+            cluster.monitor().report_result(Some(id), result);
+        }
+    }
+}
+
+impl SessionWatch {
+    /// `agent` is the incarnation of the VM's host, while an agent runs there.
+    fn check_sample(
+        &mut self,
+        cluster: &Cluster,
+        (record, truth): (&Session, &SessionTruth),
+        agent: Option<Incarnation>,
+        ends: ObstructionEnds,
+    ) -> Result<(), Finding> {
+        let (now, config) = (cluster.world().now(), cluster.config());
+        let Some(vm) = truth.get_activated_vm() else { return Ok(()) };
+        let Some((_, assignment)) = record.assignments().find(|(_, it)| it.vm == vm.key.vm) else {
+            return Ok(());
+        };
+        let default_age = Some(config.checkpoints.max_unsaved_age)
+            .filter(|_| !config.checkpoints.interval.is_zero());
+        let max_age = record.max_unsaved_age().or(default_age).unwrap_or_default();
+        let version = Version {
+            epoch: record.epoch(),
+            incarnation: assignment.incarnation,
+            saved_id: record.saved_id(),
+            newest_capture: vm.captures.keys().next_back().copied(),
+            migration: assignment.migration,
+            max_age,
+        };
+        let previous = self.version.replace(version);
+        let has_moved = self.vm.replace(vm.key.vm) != Some(vm.key.vm);
+        let has_migrated = has_moved && truth.migration.destinations.contains(&vm.key.vm);
+        if max_age.is_zero() || (has_moved && !has_migrated) {
+            self.unsaved_writes.clear();
+        }
+        self.update_writes(truth, vm.answered_sequence, now);
+
+        let is_obstructed =
+            !matches!(assignment.intent, Intent::Serve { .. } | Intent::Evict { .. })
+                || !vm.can_run()
+                || agent != Some(assignment.incarnation)
+                || vm.process.as_ref().is_some_and(|process| process.get_open_capture().is_some())
+                || assignment.is_save_unarchived
+                || assignment.is_rewrite_required
+                || assignment.migration.is_some()
+                || now < ends.captures;
+        if is_obstructed || previous != Some(version) {
+            self.outdated_until = now + ASSIGNMENT_DELAY;
+        }
+        if now < self.outdated_until {
+            self.outdated_until = self.outdated_until.max(ends.assignments);
+        } else {
+            self.clock += SAMPLE_INTERVAL;
+        }
+
+        let (min_rate, max_rate) = config.get_clock_rate_range();
+        let operation_time = *config.vm_latencies.control.end() + config.max_task_delay;
+        let max_delay = (max_age / 2).div_f64(min_rate)
+            + OPERATIONS_PER_CAPTURE * operation_time
+            + 2 * SAMPLE_INTERVAL;
+        let migration_start = self.migration_start;
+        if assignment.migration.is_none() {
+            self.migration_start = now;
+        }
+        let Some(oldest) = self.unsaved_writes.front().filter(|_| !max_age.is_zero()) else {
+            return Ok(());
+        };
+        let age = self.clock - oldest.clock;
+        if age > max_age / 4 {
+            record_coverage("unsaved_write_watched");
+        }
+        require!(
+            age <= max_delay,
+            P4,
+            "max_unsaved_age_exceeded",
+            "VM {} acknowledged write_sequence {} at {:?}, and its host has not captured that in {age:?} without an \
+             obstruction; max_unsaved_age is {max_age:?}",
+            vm.key.vm,
+            oldest.last_sequence,
+            oldest.time
+        );
+        if !has_migrated {
+            return Ok(());
+        }
+        // The source waits for the checkpoint for half of `max_age`.
+        let is_premature = oldest.migration_count > 0
+            && oldest.time + max_delay < migration_start
+            && now - migration_start < (max_age / 2).div_f64(max_rate);
+        self.unsaved_writes.iter_mut().for_each(|writes| writes.migration_count += 1);
+        require!(
+            !is_premature,
+            P4,
+            "migrations_delay_checkpoint",
+            "VM {} has received writes whose checkpoint was due, and which an earlier migration had delayed",
+            vm.key.vm
+        );
+        Ok(())
+    }
+
+    /// Adds the writes up to `answered_sequence`, and removes the saved ones.
+    fn update_writes(&mut self, truth: &SessionTruth, answered_sequence: u64, now: Duration) {
+        if self.unsaved_writes.back().is_none_or(|last| last.last_sequence < answered_sequence) {
+            let writes = Writes {
+                last_sequence: answered_sequence,
+                time: now,
+                clock: self.clock,
+                migration_count: 0,
+            };
+            self.unsaved_writes.push_back(writes);
+        }
+        let saved_sequence = truth.get_saved_contents().map_or(0, |saved| saved.write_sequence);
+        self.unsaved_writes.retain(|writes| writes.last_sequence > saved_sequence);
+    }
+}
