@@ -21,9 +21,9 @@ eviction cost one resume. No seed of `swarm` set an expiry. R42 replaced it: the
 | An eviction without that evidence | Keep the session for good: each drain then leaks its sandboxes. Count the remainder: it needs the host's idle time, which is the doubtful value. | A leader counts the whole timeout again |
 | Outages shorter than the lease | Restart every VM's timer: a late heartbeat would delay all idle evictions, and then start them at once | Only a timeout that deletes needs gapless grants. The assignment says which. |
 | Outages of idle sessions | Restart at each new leader: a retention of a month would never end. Add the outage's length: a restarted replica does not know it. | Nothing expires until the cluster has served for the period again, for a retention at most 10 minutes. Replicas hand the measurement on, so a rolling restart is no outage. |
-| Timeouts during a rolling upgrade | Trust the marks of 0cb8704b | A new leader deletes on none, and the switch restarts them |
+| A rolling upgrade | Trust the marks of 0cb8704b, whose log cannot postpone a retention either | A new leader lets nothing expire, and the switch restarts the timeouts |
 
 A first version counted an update of the policy as activity. `swarm` refused it in 8 of 300 seeds, since an eviction that the host had accepted then
 followed that activity. It was not needed: the host checks its contact again when it closes admission.
 
-Still assumed: a majority of the wall clocks is right, and an interruption below two heartbeat intervals (hosts) or 3 s (replicas) only delays requests.
+Still assumed: a majority of the wall clocks is right (a step that the leader sees shortens no timeout), and an interruption below two heartbeat intervals (hosts) or 3 s (replicas) only delays requests.

@@ -1,5 +1,6 @@
 //! Waiting for the outcome of a checkpoint.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::try_join;
@@ -14,6 +15,7 @@ use super::admission::reserve_wait;
 use super::conversions::{describe_session, to_api_error};
 use super::wait::{TRANSFER_TIMEOUT, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::expiry::postpone_expiry_during;
 use crate::node::Node;
 use crate::tombstones::mark_lender;
 
@@ -50,7 +52,8 @@ pub(super) async fn save_for_entry(
                     }
                     Ok(SavePoint::new(id.clone(), accepted))
                 };
-                return Ok(try_join(save, mark_lender(node, id)).await?.0);
+                let save = pin!(try_join(save, mark_lender(node, id)));
+                return Ok(postpone_expiry_during(node, id, save).await?.0);
             }
             Err(
                 cause

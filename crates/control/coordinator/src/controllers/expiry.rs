@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use sandplane_encoding::Numbered;
-use sandplane_lifecycle::{ClusterState, ExpiryClock, SessionCommand, SessionId};
+use sandplane_lifecycle::{ClusterState, ExpiryClock, Instant, SessionCommand, SessionId};
 use sandplane_protocol::rpc::Rpc;
 
 use crate::gate::RecoveryGate;
@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::peers::{PeerQuery, query_replicas};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_CLOCK_STEP: Duration = Duration::from_millis(500);
 /// A round that is longer would use an outdated time.
 const MAX_ROUND_COMMAND_COUNT: usize = 256;
 
@@ -46,14 +47,34 @@ fn compute_bounds(mut times: Vec<i64>, replica_count: usize) -> Option<TimeBound
     Some(TimeBounds { earliest: times[times.len() - 1 - replica_count / 2], latest })
 }
 
+/// Detects forward steps of this replica's wall clock, which all replicas can take at once.
+#[derive(Default)]
+struct ClockSteps {
+    last_reading: Option<(Instant, i64)>,
+    last_step: Option<Instant>,
+}
+
+impl ClockSteps {
+    /// Returns the time since the latest step.
+    fn record_reading(&mut self, now: Instant, unix_millis: i64) -> Duration {
+        if let Some((time, millis)) = self.last_reading.replace((now, unix_millis))
+            && i128::from(unix_millis - millis) > (now - time + MIN_CLOCK_STEP).as_millis() as i128
+        {
+            self.last_step = Some(now);
+        }
+        self.last_step.map_or(Duration::MAX, |time| now - time)
+    }
+}
+
 pub(crate) async fn expire_sessions(node: &Node) {
-    let mut has_backlog = false;
+    let (mut has_backlog, mut steps) = (false, ClockSteps::default());
     loop {
         if !std::mem::take(&mut has_backlog) {
             node.runtime.sleep(POLL_INTERVAL).await;
         }
+        let (now, local_time) = (node.runtime.now(), GetWallTime.answer(node));
+        let steady_duration = steps.record_reading(now, local_time);
         let is_due = node.read(|state| {
-            let local_time = GetWallTime.answer(node);
             state.get_next_expiry_time().is_some_and(|time| time <= local_time)
                 && node.is_store_trusted(state)
         });
@@ -61,7 +82,7 @@ pub(crate) async fn expire_sessions(node: &Node) {
         if !is_due
             || !node.is_leader()
             || node.get_comparison_stage() != ComparisonStage::Finished
-            || !node.read(ClusterState::has_current_expiry_policies)
+            || !node.read(ClusterState::allows_expiry)
         {
             continue;
         }
@@ -72,9 +93,10 @@ pub(crate) async fn expire_sessions(node: &Node) {
             continue;
         };
         let clock = ExpiryClock {
-            earliest_unix_millis: bounds.earliest,
+            earliest_unix_millis: bounds.earliest.min(local_time),
             latest_unix_millis: bounds.latest,
             available_duration: node.availability.get_duration(node.runtime.now()),
+            steady_duration,
             default_idle_timeout: node.config.timeouts.idle_timeout,
         };
         let commands = state.list_expiry_commands(clock).take(MAX_ROUND_COMMAND_COUNT);
@@ -89,7 +111,7 @@ pub(crate) async fn expire_sessions(node: &Node) {
 /// Restarts the retention or timeout of an idle session that a client is trying to resume.
 pub(crate) async fn postpone_expiry(node: &Node, id: &SessionId) {
     let is_counting = node.read(|state| {
-        state.has_version6_rules()
+        state.allows_expiry()
             && state.get_session(id).is_some_and(|session| session.get_expiry_time().is_some())
     });
     if is_counting {

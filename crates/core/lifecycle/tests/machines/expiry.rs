@@ -16,6 +16,7 @@ fn create_clock(unix_millis: i64, available_duration: Duration) -> ExpiryClock {
         earliest_unix_millis: unix_millis,
         latest_unix_millis: unix_millis,
         available_duration,
+        steady_duration: Duration::MAX,
         default_idle_timeout: TIMEOUT,
     }
 }
@@ -357,10 +358,10 @@ fn switch_removes_an_expiry_that_an_earlier_import_has_brought_back() {
     let host = fixture.get_session().host().unwrap().to_string();
     fixture.report(&host, VmEvent::Restored);
     assert_eq!(fixture.get_session().expiry_policy(), DELETE_ON_TIMEOUT);
-    assert!(!fixture.state.has_current_expiry_policies());
+    assert!(!fixture.state.allows_expiry());
     fixture.commit(Command::UpgradeRules(RulesVersion::LATEST));
     assert_eq!(fixture.get_session().expiry_policy(), ExpiryPolicy::default());
-    assert!(fixture.state.has_current_expiry_policies());
+    assert!(fixture.state.allows_expiry());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use jiff::SignedDuration;
 use sandplane_lifecycle::{SessionId, SessionState};
 use sandplane_protocol::api::{Expiry, ForkSession, ResumeSession};
 use sandplane_sim::Node;
@@ -103,5 +104,39 @@ fn expired_session_without_own_objects_gets_a_tombstone() {
         let is_tombstone = |key: &String| key.contains("tombstones") && key.contains(id.as_str());
         let has_tombstone = || script.cluster.store().list_keys().iter().any(is_tombstone);
         script.wait_until("the tombstone", has_tombstone).await;
+    });
+}
+
+#[test]
+fn step_of_all_wall_clocks_shortens_no_timeout() {
+    run_script(&create_tight_config(1, 2), &["EvictEarly", "Expire("], async |script| {
+        let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+        script.write_page(1).await;
+        script.sleep(PERIOD * 6 / 10).await;
+        script.create_other_session("other").await;
+        script.sleep(PERIOD / 10).await;
+        assert!(script.client.get_session(&id).await.unwrap().expires_at.is_some());
+        for node in script.cluster.list_replicas() {
+            script.cluster.get_machine(node).step_wall_clock(SignedDuration::from_hours(24));
+        }
+        script.sleep(PERIOD * 9 / 10).await;
+        assert!(!script.is_dead(&id));
+        script.wait_until("the expiry", || script.is_dead(&id)).await;
+    });
+}
+
+#[test]
+fn slow_fork_keeps_its_parent_from_expiring() {
+    run_script(&create_config(), &["PostponeExpiry", "Fork("], async |script| {
+        let id = script.create_expiring_session("e", RETENTION).await;
+        script.sleep(PERIOD * 9 / 10).await;
+        script.set_replica_snapshot_access_blocked(true);
+        let ids = vec!["child".parse().unwrap()];
+        let request = ForkSession { ids, idle: true, ..Default::default() };
+        let unblock_store = async {
+            script.sleep(PERIOD * 4 / 10).await;
+            script.set_replica_snapshot_access_blocked(false);
+        };
+        futures::join!(script.client.fork_session(&id, &request), unblock_store).0.unwrap();
     });
 }

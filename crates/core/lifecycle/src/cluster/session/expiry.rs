@@ -64,6 +64,8 @@ pub struct ExpiryClock {
     pub latest_unix_millis: i64,
     /// How long the cluster has served clients without an outage.
     pub available_duration: Duration,
+    /// How long the leader's own wall clock has advanced without a step.
+    pub steady_duration: Duration,
     /// The cluster's idle timeout.
     pub default_idle_timeout: Duration,
 }
@@ -199,7 +201,7 @@ impl Session {
         };
         let retention = self.expiry_policy().retention.unwrap_or_default();
         let is_due = self.has_elapsed_timeout()
-            || has_ended(self.get_timeout_end(), timeout)
+            || (has_ended(self.get_timeout_end(), timeout) && clock.steady_duration >= timeout)
             || has_ended(self.get_retention_end(), retention.min(MAX_RETENTION_GRACE_PERIOD));
         is_due.then_some(SessionCommand::Expire(observation))
     }
@@ -216,9 +218,10 @@ fn add_duration(unix_millis: i64, duration: Duration) -> i64 {
 }
 
 impl ClusterState {
-    /// Returns whether no recovery can have brought back an expiry that a client had cancelled.
-    pub fn has_current_expiry_policies(&self) -> bool {
-        self.has_whole_history() || (self.has_version6_rules() && !self.is_log_lost())
+    /// Returns whether a leader may propose expiries. The rules before version 6 keep no evidence of a timeout,
+    /// cannot postpone a retention, and let a recovery bring back a cancelled expiry.
+    pub fn allows_expiry(&self) -> bool {
+        self.has_version6_rules() && !self.is_log_lost()
     }
 
     /// Returns the earliest time for which [`Self::list_expiry_commands`] may return a command.
