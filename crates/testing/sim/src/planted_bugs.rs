@@ -249,7 +249,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r42_extension_precedes_archive", P2, "expired_under_former_setting", 2000),
     expect_test("r42_failed_create_keeps_expiry", EXPIRY_TEST),
     expect_swarm("r42_outage_counts_as_idle", P2, "expired_while_in_use", 500),
-    expect_swarm("r42_timeout_survives_change", P2, "expired_while_in_use", 5000),
+    expect_swarm("r42_timeout_survives_change", P2, "expired_while_in_use", 700),
     expect_test("raft_log_skips_fsync", CONSENSUS_TEST),
     expect_swarm("raft_log_trusts_page_cache", Process, "unexpected_exit", 1000),
     expect_test("waiting_request_keeps_permit", "testing/sim/tests/admission.rs"),
