@@ -26,7 +26,7 @@ use crate::controllers::recovery::joint_restart::GetComparisonStage;
 use crate::controllers::recovery::store_move::GetStoreAddress;
 use crate::controllers::recovery::store_witnesses::{FindChallenge, answer_challenge};
 use crate::controllers::rules::GetSupportedRules;
-use crate::controllers::verification::confirmation::ReadSnapshot;
+use crate::controllers::verification::confirmation::{IsReadingSnapshot, ReadSnapshot};
 use crate::history::TimedEvent;
 use crate::hosts::batches::Batch;
 use crate::hosts::bindings::GetAppliedEpoch;
@@ -106,6 +106,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(ChallengeHost::PATH, post(answer_host_challenge))
         .route(RelayVerification::PATH, post(relay_verification))
         .route(ReadSnapshot::PATH, post(answer_snapshot_read))
+        .route(IsReadingSnapshot::PATH, post(answer_read_poll))
         .route_layer(from_fn_with_state(node.config.replica.node_tokens.clone(), require_token))
         .with_state(node.clone())
 }
@@ -129,6 +130,13 @@ async fn answer_snapshot_read(
     Message(request): Message<ReadSnapshot>,
 ) -> Message<Option<bool>> {
     Message(node.peer_reader.read_snapshot(&*node, request).await)
+}
+
+async fn answer_read_poll(
+    State(node): State<Arc<Node>>,
+    Message(IsReadingSnapshot(snapshot)): Message<IsReadingSnapshot>,
+) -> Message<bool> {
+    Message(node.peer_reader.is_reading(&snapshot))
 }
 
 /// Returns each replica's id and reply, this one's included.

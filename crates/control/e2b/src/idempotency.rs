@@ -16,7 +16,8 @@ use crate::sandbox::is_incomplete;
 /// What two requests for the same sandbox have in common.
 pub(crate) struct CreateIdentity {
     pub(crate) id: SessionId,
-    pub(crate) options_hash: String,
+    /// A new session stores the first. The others are those of earlier releases.
+    pub(crate) options_hashes: Vec<String>,
     /// Whether an earlier request has created session `id`.
     pub(crate) is_repeat: bool,
     /// The other ids that the key can name in a region. The cell of the template's snapshot selects one.
@@ -24,8 +25,8 @@ pub(crate) struct CreateIdentity {
 }
 
 impl CreateIdentity {
-    fn new(id: SessionId, options_hash: String) -> Self {
-        Self { id, options_hash, is_repeat: false, alternative_ids: Vec::new() }
+    fn new(id: SessionId, options_hashes: Vec<String>) -> Self {
+        Self { id, options_hashes, is_repeat: false, alternative_ids: Vec::new() }
     }
 }
 
@@ -37,8 +38,10 @@ impl Adapter {
         idempotency_key: Option<&[u8]>,
         options: &CreateOptions,
     ) -> Result<CreateIdentity, E2bError> {
-        let hash_options =
-            |key: &SigningKey| key.sign_message("options", format!("{options:?}").as_bytes());
+        let texts = options.format_identities();
+        let hash_options = |key: &SigningKey| {
+            texts.iter().map(|text| key.sign_message("options", text.as_bytes())).collect()
+        };
         let api_signing_key = &self.credentials.signing_key;
         let cluster = self.client.get_cluster().await?;
         let snapshot_cell = match cluster.region {

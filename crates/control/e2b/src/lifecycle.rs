@@ -254,12 +254,12 @@ impl Adapter {
     /// Creates session `id`, or returns the one that a request with the same options created.
     async fn create_session(
         &self,
-        CreateIdentity { id, options_hash, is_repeat, .. }: &CreateIdentity,
+        CreateIdentity { id, options_hashes, is_repeat, .. }: &CreateIdentity,
         options: &CreateOptions,
     ) -> Result<Session, E2bError> {
         let mut metadata = options.metadata.clone();
         metadata.insert(STARTED_AT_KEY.into(), self.get_time().to_string());
-        metadata.insert(OPTIONS_HASH_KEY.into(), options_hash.clone());
+        metadata.insert(OPTIONS_HASH_KEY.into(), options_hashes[0].clone());
         let Timeout(seconds) = options.timeout.unwrap_or(Timeout::DEFAULT);
         metadata.insert(STAGED_CREATE_KEY.into(), seconds.to_string());
         if options.has_public_ports() {
@@ -288,7 +288,8 @@ impl Adapter {
             result => return Ok(result?),
         }
         let session = self.find_live_session(id).await?;
-        if session.metadata.get(OPTIONS_HASH_KEY) != Some(options_hash) {
+        if session.metadata.get(OPTIONS_HASH_KEY).is_none_or(|hash| !options_hashes.contains(hash))
+        {
             let message = format!("the Idempotency-Key created sandbox {id} with other options");
             return Err(ErrorCode::AlreadyExists.with_message(message).into());
         }

@@ -9,7 +9,7 @@ use axum::extract::RawQuery;
 use axum::response::IntoResponse;
 use jiff::Timestamp;
 use percent_encoding::percent_decode_str;
-use sandplane_lifecycle::{SessionId, TemplateName};
+use sandplane_lifecycle::{SessionId, TaggedName, TemplateTag};
 use sandplane_protocol::api::{ListSessions, Session};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
@@ -18,7 +18,9 @@ use serde::de::DeserializeOwned;
 
 use crate::Adapter;
 use crate::error::E2bError;
-use crate::sandbox::{SandboxState, get_start_time, get_state, get_visible_metadata, is_unlisted};
+use crate::sandbox::{
+    SandboxState, get_start_time, get_state, get_template_id, get_visible_metadata, is_unlisted,
+};
 
 const MAX_PAGE_SIZE: usize = 100;
 const SCAN_PAGE_SIZE: u32 = 1000;
@@ -39,7 +41,8 @@ struct ListQuery {
     metadata: String,
     /// Comma-separated.
     state: String,
-    template: Option<TemplateName>,
+    /// A `templateID`, or a `snapshotID`, which ends in the default tag.
+    template: Option<String>,
     started_after: Option<Timestamp>,
     order: Order,
     limit: Option<usize>,
@@ -61,10 +64,16 @@ fn create_filter(query: &ListQuery, now: Timestamp) -> Result<impl Fn(&Session) 
     let states: Vec<SandboxState> =
         serde_json::from_value(query.state.split_terminator(',').collect())
             .map_err(reject_query)?;
+    let source = query
+        .template
+        .as_deref()
+        .map(str::parse::<TaggedName>)
+        .transpose()
+        .map_err(reject_query)?;
     Ok(move |session: &Session| {
         get_state(session).is_some_and(|state| states.is_empty() || states.contains(&state))
             && !is_unlisted(session, now)
-            && (query.template.is_none() || query.template == session.template)
+            && source.as_ref().is_none_or(|source| source.name.as_str() == get_template_id(session))
             && query.started_after.is_none_or(|time| get_start_time(session) >= time)
             && labels.iter().all(|(key, value)| {
                 get_visible_metadata(session).get(key.as_str()) == Some(&value.as_str())
@@ -79,6 +88,21 @@ pub(crate) async fn list_sandboxes(
     let query: ListQuery = parse_query(&query.unwrap_or_default())?;
     let limit = query.limit.unwrap_or(MAX_PAGE_SIZE).clamp(1, MAX_PAGE_SIZE);
     let is_match = create_filter(&query, adapter.get_time())?;
+    // A session does not report its tag, and a filter without it would select the sandboxes of other tags.
+    if let Some((name, tag)) = query.template.as_deref().and_then(|text| text.split_once(':'))
+        && (tag != TemplateTag::default().as_str()
+            || adapter
+                .client
+                .list_templates()
+                .await?
+                .iter()
+                .any(|build| build.name.as_str() == name))
+    {
+        return Err(reject_query(format_args!(
+            "template has the tag {tag:?}; list by {name:?} alone"
+        ))
+        .into());
+    }
     let previous_key = query.next_token.as_deref().map(parse_token).transpose()?;
     let mut page = BTreeMap::new();
     adapter

@@ -55,7 +55,7 @@ pub(crate) struct RetentionOptions {
     pub(crate) paused_retention_seconds: Option<u64>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct CreateOptions {
     #[serde(rename = "templateID")]
@@ -75,6 +75,36 @@ pub(crate) struct CreateOptions {
 }
 
 impl CreateOptions {
+    /// Returns the texts whose hashes identify these options. New sandboxes store the first. A second is the
+    /// text of release e5be025f.
+    ///
+    /// Sandboxes outlive releases, so neither text may change. Append a new field only when it is set.
+    pub(crate) fn format_identities(&self) -> Vec<String> {
+        let Self {
+            template,
+            timeout,
+            metadata,
+            env_vars,
+            memory_mebibytes,
+            paused_retention_seconds,
+            network,
+            other,
+        } = self;
+        let timeout =
+            timeout.map_or("None".into(), |Timeout(seconds)| format!("Some(Timeout({seconds}))"));
+        let format_identity = |retention: &str| {
+            format!(
+                "CreateOptions {{ template: {template}, timeout: {timeout}, metadata: {metadata:?}, \
+                 env_vars: {env_vars:?}, memory_mebibytes: {memory_mebibytes:?}, {retention}\
+                 network: {network:?}, other: {other:?} }}"
+            )
+        };
+        let current =
+            format_identity(&format!("paused_retention_seconds: {paused_retention_seconds:?}, "));
+        let earlier = paused_retention_seconds.is_none().then(|| format_identity(""));
+        [current].into_iter().chain(earlier).collect()
+    }
+
     /// Returns the session's `max_unsaved_age_seconds`, for which the SDKs have no option.
     pub(crate) fn parse_max_unsaved_age(&self) -> Result<Option<u64>, E2bError> {
         const KEY: &str = "sandplane.max_unsaved_age_seconds";
@@ -227,4 +257,23 @@ pub(crate) fn check_options(
             E2bError::Unsupported(format!("the option {name}{assignment}{suffix}"))
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn identities_are_those_of_the_releases() {
+        let options = json!({
+            "templateID": "base", "timeout": 60, "metadata": {"a": "é\"\n"}, "envVars": {"B": "2"}, "memoryMB": 512,
+            "network": {"denyOut": ["0.0.0.0/0"]}, "autoResume": {"enabled": true}, "cpuCount": 2, "mcp": null,
+        });
+        let options: CreateOptions = serde_json::from_value(options).unwrap();
+        let head = r#"CreateOptions { template: base, timeout: Some(Timeout(60)), metadata: {"a": "é\"\n"}, env_vars: {"B": "2"}, memory_mebibytes: Some(512), "#;
+        let tail = r#"network: {"denyOut": Array [String("0.0.0.0/0")]}, other: {"autoResume": Object {"enabled": Bool(true)}, "cpuCount": Number(2), "mcp": Null} }"#;
+        let expected =
+            [format!("{head}paused_retention_seconds: None, {tail}"), format!("{head}{tail}")];
+        assert_eq!(options.format_identities(), expected);
+    }
 }

@@ -59,6 +59,12 @@ pub(crate) fn get_cpu_count(platform: Option<&VmPlatform>) -> u32 {
     platform.and_then(VmPlatform::get_cpu_count).unwrap_or(DEFAULT_CPU_COUNT)
 }
 
+/// Returns the name of the snapshot or else the template from which `session` was created.
+pub(crate) fn get_template_id(session: &Session) -> &str {
+    let template = session.template.as_ref().map_or("", |name| name.as_str());
+    session.snapshot.as_ref().map_or(template, |name| name.as_str())
+}
+
 /// Returns the creation time, or 1970 for a session that the adapter did not create.
 pub(crate) fn get_start_time(session: &Session) -> Timestamp {
     session.metadata.get(STARTED_AT_KEY).and_then(|text| text.parse().ok()).unwrap_or_default()
@@ -191,10 +197,9 @@ impl Adapter {
                     + Duration::from_secs(session.idle_timeout_seconds.unwrap_or_default())
             }
         };
-        let template = session.template.as_ref().map_or("", |name| name.as_str());
         let mut sandbox = json!({
             "sandboxID": self.format_sandbox_id(&session.id),
-            "templateID": session.snapshot.as_ref().map_or(template, |name| name.as_str()),
+            "templateID": get_template_id(session),
             "clientID": session.host.as_ref().map_or("", |host| host.as_str()),
             "envdVersion": PROTOCOL_VERSION,
             "domain": self.domain,

@@ -1,15 +1,15 @@
 //! Splitting a batch by cell. Each item's result is what its own route would give.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
-use http::StatusCode;
-use sandplane_lifecycle::{CellNumber, SessionId};
-use sandplane_protocol::api::MAX_BATCH_LENGTH;
+use http::{HeaderMap, StatusCode};
+use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName};
+use sandplane_protocol::api::{Batch, BatchItem, CreateSession, DeleteItem, EvictItem};
 use sandplane_protocol::json::{Checked, parse_json};
 use sandplane_protocol::{ApiError, ErrorCode};
 use serde::Deserialize;
@@ -18,15 +18,10 @@ use serde_json::{Value, json};
 use crate::cell::Cell;
 use crate::message::BufferedRequest;
 use crate::region::Region;
-use crate::sessions::{RoutingFields, describe_handover, may_be_misdirected};
+use crate::sessions::{RoutingFields, check_snapshot_cell, describe_handover, may_be_misdirected};
+use crate::snapshots::find_snapshot;
 
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Batch<T> {
-    items: Vec<T>,
-}
 
 #[derive(Deserialize)]
 struct BatchResults {
@@ -35,6 +30,7 @@ struct BatchResults {
 
 struct Item {
     id: SessionId,
+    snapshot: Option<SnapshotName>,
     body: Value,
     /// The cell to which it was sent last, or is to be sent.
     cell: Option<CellNumber>,
@@ -57,19 +53,52 @@ impl Item {
     }
 }
 
-fn parse_items(body: &[u8]) -> Result<Vec<Item>, ApiError> {
+/// Refuses the whole batch as a coordinator does, before any cell applies a part of it.
+fn parse_items(operation: &str, body: &[u8]) -> Result<Vec<Item>, ApiError> {
+    match format!("/v1/batch/{operation}").as_str() {
+        CreateSession::PATH => parse_json::<Batch<CreateSession>>(body)?.validate(),
+        EvictItem::PATH => parse_json::<Batch<EvictItem>>(body)?.validate(),
+        DeleteItem::PATH => parse_json::<Batch<DeleteItem>>(body)?.validate(),
+        _ => Err(ErrorCode::NotFound
+            .with_message(format_args!("batch operation {operation:?} does not exist"))),
+    }?;
     let (fields, bodies) =
         (parse_json::<Batch<RoutingFields>>(body)?.items, parse_json::<Batch<Value>>(body)?.items);
-    let distinct_count = BTreeSet::from_iter(fields.iter().map(|fields| &fields.id)).len();
-    if distinct_count != fields.len() || !(1..=MAX_BATCH_LENGTH).contains(&fields.len()) {
-        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
-            "items has {} entries with {distinct_count} distinct ids; expected 1 to {MAX_BATCH_LENGTH} distinct ids",
-            fields.len()
-        )));
-    }
-    let create_item =
-        |(fields, body): (RoutingFields, _)| Item { id: fields.id, body, cell: None, result: None };
+    let create_item = |(RoutingFields { id, snapshot }, body)| Item {
+        id,
+        snapshot,
+        body,
+        cell: None,
+        result: None,
+    };
     Ok(fields.into_iter().zip(bodies).map(create_item).collect())
+}
+
+/// Replaces the 404 of each create whose snapshot is in another cell.
+async fn check_snapshot_cells(region: &Arc<Region>, headers: &HeaderMap, items: &mut [Item]) {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for item in items.iter_mut().filter(|item| item.get_status() == Some(StatusCode::NOT_FOUND)) {
+        if let Some((name, owner)) = item.snapshot.clone().zip(item.cell) {
+            groups.entry(name).or_default().push((item, owner));
+        }
+    }
+    for (name, group) in groups {
+        let holder = find_snapshot(region, &name, headers)
+            .await
+            .map(|found| found.map(|(number, _)| number));
+        for (item, owner) in group {
+            let result = holder
+                .clone()
+                .and_then(|holder| check_snapshot_cell(&name, holder, &item.id, owner));
+            if let Err(error) = result {
+                item.result = Some(Ok(describe_error(&item.id, &error)));
+            }
+        }
+    }
+}
+
+fn describe_error(id: &SessionId, error: &ApiError) -> Value {
+    json!({ "id": id, "status": error.code.status().as_u16(), "error": error })
 }
 
 /// Sends the items without a result, in one request for each cell.
@@ -110,7 +139,8 @@ pub(crate) async fn split_batch(
     Checked(Path(operation)): Checked<Path<String>>,
     request: BufferedRequest,
 ) -> Result<Json<Value>, ApiError> {
-    let (mut items, region, headers) = (parse_items(&request.body)?, &region, &request.headers);
+    let (mut items, region, headers) =
+        (parse_items(&operation, &request.body)?, &region, &request.headers);
     let is_create = operation == "create-sessions";
     let guess_cell = async |item: &mut Item| match is_create {
         true => item.set_cell(region.guess_creating_cell(&item.id, headers)),
@@ -137,10 +167,14 @@ pub(crate) async fn split_batch(
     {
         return Err(error.clone());
     }
-    let results = items.into_iter().map(|item| {
+    for item in &mut items {
         let is_unsettled = item.get_status() == Some(StatusCode::MISDIRECTED_REQUEST);
-        let result = item.result.filter(|_| !is_unsettled).unwrap_or_else(|| Err(describe_handover(&item.id)));
-        result.unwrap_or_else(|error| json!({ "id": item.id, "status": error.code.status().as_u16(), "error": error }))
+        item.result.take_if(|_| is_unsettled);
+    }
+    check_snapshot_cells(region, headers, &mut items).await;
+    let results = items.into_iter().map(|item| {
+        let result = item.result.unwrap_or_else(|| Err(describe_handover(&item.id)));
+        result.unwrap_or_else(|error| describe_error(&item.id, &error))
     });
     Ok(Json(json!({ "results": Vec::from_iter(results) })))
 }

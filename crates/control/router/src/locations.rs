@@ -86,8 +86,11 @@ impl Region {
             return self.get_cell(number);
         }
         let mut owners = self.list_owners(id)?;
+        // An id can name a cell that was added after its create.
         let is_named = id.get_named_cell() == Some(owners[0].number);
-        if is_named || !owners[1..].iter().any(|cell| cell.may_hold_foreign_ids()) {
+        let (is_impaired, _) = owners[0].get_rank();
+        if (is_named && !is_impaired) || !owners[1..].iter().any(|cell| cell.may_hold_foreign_ids())
+        {
             return Ok(owners.swap_remove(0));
         }
         self.locate_session(id, headers).await

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::{HeaderMap, StatusCode};
-use sandplane_lifecycle::{SessionId, SnapshotName};
+use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName};
 use sandplane_protocol::api::SessionCell;
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_protocol::json::{Checked, parse_json};
@@ -24,7 +24,7 @@ use crate::snapshots::find_snapshot;
 #[derive(Deserialize)]
 pub(crate) struct RoutingFields {
     pub(crate) id: SessionId,
-    snapshot: Option<SnapshotName>,
+    pub(crate) snapshot: Option<SnapshotName>,
 }
 
 /// Returns whether a response with `status` can be due to a wrong guess of the cell. It has applied nothing.
@@ -35,6 +35,20 @@ pub(crate) fn may_be_misdirected(status: StatusCode) -> bool {
 /// Returns the error for an id whose owner has changed between two steps of a request.
 pub(crate) fn describe_handover(id: &SessionId) -> ApiError {
     ErrorCode::Unavailable.with_message(format_args!("a new cell is taking over session id {id}"))
+}
+
+/// Fails if snapshot `name` has a `holder`, and that is not the `owner` of session `id`.
+pub(crate) fn check_snapshot_cell(
+    name: &SnapshotName,
+    holder: Option<CellNumber>,
+    id: &SessionId,
+    owner: CellNumber,
+) -> Result<(), ApiError> {
+    let Some(holder) = holder.filter(|holder| *holder != owner) else { return Ok(()) };
+    Err(ErrorCode::Misdirected.with_message(format_args!(
+        "snapshot {name} is in cell {holder}, but session id {id} belongs to cell {owner}; begin the id with {}",
+        holder.format_id_prefix()
+    )))
 }
 
 impl Region {
@@ -72,14 +86,11 @@ pub(crate) async fn create_session(
     match (response.get_status(), snapshot) {
         // The cell has finished its import since it refused.
         (StatusCode::MISDIRECTED_REQUEST, _) => Err(describe_handover(&id)),
-        (StatusCode::NOT_FOUND, Some(name)) => match find_snapshot(&region, &name, &request.headers).await? {
-            Some((number, _)) if number != cell.number => Err(ErrorCode::Misdirected.with_message(format_args!(
-                "snapshot {name} is in cell {number}, but session id {id} belongs to cell {}; begin the id with {}",
-                cell.number,
-                number.format_id_prefix()
-            ))),
-            _ => Ok(response.into()),
-        },
+        (StatusCode::NOT_FOUND, Some(name)) => {
+            let holder =
+                find_snapshot(&region, &name, &request.headers).await?.map(|(number, _)| number);
+            check_snapshot_cell(&name, holder, &id, cell.number).map(|()| response.into())
+        }
         _ => Ok(response.into()),
     }
 }

@@ -1,14 +1,17 @@
 //! Creating, evicting and deleting many sessions with few requests.
 //!
 //! A call takes any number of items, and returns a result for each, in the same order. It splits them into
-//! requests, and repeats only the items whose errors are transient, until none has ended for `timeout`.
+//! requests, and repeats only the items whose errors are transient, for `timeout`. Creates, and items that wait
+//! for their turn after `overloaded`, get that time again whenever another item has ended.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use http::Method;
+use parking_lot::Mutex;
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     Batch, BatchItem, BatchResults, CreateSession, DeleteItem, EvictItem, ItemResult,
@@ -17,7 +20,7 @@ use sandplane_protocol::api::{
 use sandplane_protocol::json::MAX_JSON_BYTES;
 use sandplane_runtime::Backoff;
 
-use crate::exchange::{AttemptError, Request, decode_json, require_success};
+use crate::exchange::{AttemptError, Request, Response, decode_json, require_success};
 use crate::failover::Latency;
 use crate::{Cause, Client, ClientError, Outcome};
 
@@ -40,12 +43,23 @@ impl ItemState {
         self.result.as_ref().is_none_or(|result| result.as_ref().is_err_and(|it| it.is_transient()))
     }
 
+    fn is_overloaded(&self) -> bool {
+        matches!(&self.result, Some(Err(error)) if error.code() == Some(ErrorCode::Overloaded))
+    }
+
     fn record_result(&mut self, result: Result<Option<Session>, ClientError>) {
         self.result = Some(result.map_err(|error| {
             self.outcome = self.outcome.max(error.outcome);
             self.was_interrupted |= error.code() == Some(ErrorCode::CreateInterrupted);
             error.with_outcome(self.outcome)
         }));
+    }
+
+    /// Keeps the latest error, after a repeat that has not ended.
+    fn record_cancellation(&mut self) {
+        if let Some(Err(error)) = &mut self.result {
+            error.outcome = Outcome::Unknown;
+        }
     }
 
     fn into_result(self) -> Result<Option<Session>, ClientError> {
@@ -102,22 +116,38 @@ impl Client {
         let mut deadline = self.runtime.now() + self.config.timeout;
         loop {
             let batch = Batch { items: pending.iter().map(|(item, _)| T::clone(item)).collect() };
-            let (results, outcome) = match self.send_batch(&batch).await {
-                Ok(response) => response,
+            let request = self.send_batch(&batch);
+            let is_repeat = pending.iter().all(|(_, state)| state.result.is_some());
+            let result = if is_repeat && !may_wait(&pending) {
+                match self.runtime.timeout(deadline - self.runtime.now(), request).await {
+                    Ok(result) => result,
+                    Err(_) => {
+                        return pending
+                            .into_iter()
+                            .for_each(|(_, state)| state.record_cancellation());
+                    }
+                }
+            } else {
+                request.await
+            };
+            let results = match result {
+                Ok(results) => results,
                 Err(error) => {
                     return pending
                         .into_iter()
                         .for_each(|(_, state)| state.record_result(Err(error.clone())));
                 }
             };
-            for ((_, state), ItemResult { session, error, .. }) in pending.iter_mut().zip(results) {
+            for ((_, state), (ItemResult { session, error, .. }, outcome)) in
+                pending.iter_mut().zip(results)
+            {
                 state.outcome = state.outcome.max(outcome);
                 state.record_result(
                     error.map_or(Ok(session), |error| Err(Cause::Api(error).into())),
                 );
             }
             pending.retain(|(_, state)| state.is_pending());
-            if pending.len() < batch.items.len() {
+            if pending.len() < batch.items.len() && may_wait(&pending) {
                 deadline = self.runtime.now() + self.config.timeout;
                 backoff = Backoff::new(INITIAL_REPEAT_DELAY, MAX_REPEAT_DELAY);
             }
@@ -129,32 +159,71 @@ impl Client {
             let coordinator_count = self.config.coordinator_urls.len();
             self.preferred_index.store(next_index % coordinator_count, Ordering::Relaxed);
             backoff.wait(&self.runtime).await;
+            if self.runtime.now() >= deadline && !may_wait(&pending) {
+                return;
+            }
         }
     }
 
-    /// Returns the results of one attempt, and the outcome of the other attempts.
+    /// Returns each item's result in one attempt, and its outcome in all attempts.
     async fn send_batch<T: BatchItem>(
         &self,
         batch: &Batch<T>,
-    ) -> Result<(Vec<ItemResult>, Outcome), ClientError> {
-        let request = Request::new(Method::POST, T::PATH).with_json(batch);
-        let unrefused_count = AtomicUsize::new(0);
-        let send_attempt = async |url, timeout| {
-            unrefused_count.fetch_add(1, Ordering::Relaxed);
-            let result = request.send(&self.runtime, url, &self.config.api_token, timeout).await;
-            if result.as_ref().is_err_and(|failure| failure.error.outcome == Outcome::NotApplied) {
-                unrefused_count.fetch_sub(1, Ordering::Relaxed);
-            }
-            Ok::<_, AttemptError>(require_success(result?)?)
+    ) -> Result<Vec<(ItemResult, Outcome)>, ClientError> {
+        let request = &Request::new(Method::POST, T::PATH).with_json(batch);
+        let attempts = Mutex::new(Vec::new());
+        let send_attempt = |url, timeout| {
+            let attempt = async move {
+                let result =
+                    request.send(&self.runtime, url, &self.config.api_token, timeout).await;
+                Ok::<_, AttemptError>(decode_results(require_success(result?)?, batch))
+            };
+            let attempt = attempt.boxed().shared();
+            attempts.lock().push(attempt.clone());
+            attempt
         };
-        let response = self.run_attempts(&request.method, Latency::Batch, send_attempt).await?;
-        let BatchResults { results } = decode_json(response)?;
-        if !results.iter().map(|result| &result.id).eq(batch.items.iter().map(T::get_session_id)) {
-            return Err(Cause::InvalidResponse("the results do not match the items".into()).into());
+        let results = self.run_attempts(&request.method, Latency::Batch, send_attempt).await??;
+        let attempts = attempts.into_inner();
+        let is_refused = |result: &ItemResult| {
+            result.error.as_ref().is_some_and(|error| error.code.status().is_client_error())
+        };
+        if results.iter().any(is_refused) {
+            // A refusal covers only its own attempt. A hedge began `attempt_timeout` after the first.
+            self.runtime
+                .timeout(2 * self.config.attempt_timeout, join_all(attempts.clone()))
+                .await
+                .ok();
         }
-        let is_only_attempt = unrefused_count.load(Ordering::Relaxed) == 1;
-        Ok((results, if is_only_attempt { Outcome::NotApplied } else { Outcome::Unknown }))
+        let get_outcome = |index: usize| {
+            let is_refused_by_all = attempts.iter().all(|attempt| match attempt.peek() {
+                Some(Ok(results)) => results.as_ref().is_ok_and(|it| is_refused(&it[index])),
+                Some(Err(failure)) => failure.error.outcome == Outcome::NotApplied,
+                None => false,
+            });
+            if is_refused_by_all { Outcome::NotApplied } else { Outcome::Unknown }
+        };
+        Ok(results
+            .into_iter()
+            .enumerate()
+            .map(|(index, result)| (result, get_outcome(index)))
+            .collect())
     }
+}
+
+fn decode_results<T: BatchItem>(
+    response: Response,
+    batch: &Batch<T>,
+) -> Result<Vec<ItemResult>, ClientError> {
+    let BatchResults { results } = decode_json(response)?;
+    if !results.iter().map(|result| &result.id).eq(batch.items.iter().map(T::get_session_id)) {
+        return Err(Cause::InvalidResponse("the results do not match the items".into()).into());
+    }
+    Ok(results)
+}
+
+/// Returns whether one of `pending` can wait for longer than `timeout`: for a restore, or behind other items.
+fn may_wait<T: BatchItem>(pending: &[(&T, &mut ItemState)]) -> bool {
+    T::PATH == CreateSession::PATH || pending.iter().any(|(_, state)| state.is_overloaded())
 }
 
 /// Returns the length of the longest prefix of `items` that a coordinator accepts, and at least 1.

@@ -153,12 +153,10 @@ impl Client {
         id: &SessionId,
         seconds: Option<u64>,
     ) -> Result<Session, ClientError> {
-        let generation = self.get_session(id).await?.idle_timeout_generation;
-        match self.replace_idle_timeout(id, generation, seconds).await {
-            // Another update was applied during this call, which is ordered just before it.
-            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
-            result => result,
-        }
+        let update = |session: Session| {
+            self.replace_idle_timeout(id, session.idle_timeout_generation, seconds)
+        };
+        self.update_setting(id, update).await
     }
 
     /// Like [`Self::set_idle_timeout`], but fails with `stale_epoch` unless `generation` is current.
@@ -180,16 +178,17 @@ impl Client {
         id: &SessionId,
         seconds: Option<u64>,
     ) -> Result<Session, ClientError> {
-        let generation = Some(self.get_session(id).await?.max_unsaved_age_generation);
-        let path = format!("/v1/sessions/{id}/max-unsaved-age");
-        match self
-            .post_json(path, &SetMaxUnsavedAge { seconds, generation }, Latency::Consensus)
+        let update = move |session: Session| async move {
+            let request =
+                SetMaxUnsavedAge { seconds, generation: Some(session.max_unsaved_age_generation) };
+            self.post_json(
+                format!("/v1/sessions/{id}/max-unsaved-age"),
+                &request,
+                Latency::Consensus,
+            )
             .await
-        {
-            // Another update was applied during this call, which is ordered just before it.
-            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
-            result => result,
-        }
+        };
+        self.update_setting(id, update).await
     }
 
     /// Replaces the conditions under which `session` is deleted. Fails with `stale_epoch` if they have

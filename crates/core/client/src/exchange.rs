@@ -13,6 +13,7 @@ use sandplane_runtime::{Backoff, Body, Runtime, TransportError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::known_fields::decode_known_fields;
 use crate::{Cause, ClientError, Outcome};
 
 const MAX_RESPONSE_BYTES: usize = MAX_TRANSFER_BYTES as usize;
@@ -33,6 +34,7 @@ pub(crate) struct Request {
 }
 
 /// One attempt failed.
+#[derive(Clone)]
 pub(crate) struct AttemptError {
     pub(crate) error: ClientError,
     /// The response's `Retry-After`, or zero.
@@ -185,7 +187,7 @@ pub(crate) fn require_success(response: Response) -> Result<Response, Cause> {
 
 /// Decodes the JSON body of a 2xx response.
 pub(crate) fn decode_json<T: DeserializeOwned>(response: Response) -> Result<T, ClientError> {
-    serde_json::from_slice(require_success(response)?.body())
+    decode_known_fields(require_success(response)?.body())
         .map_err(|error| Cause::InvalidResponse(error.to_string()).into())
 }
 

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use http::Method;
-use sandplane_lifecycle::{CallId, Generation, HostId, Incarnation, SessionId, TemplateName};
+use sandplane_lifecycle::{
+    CallId, Generation, HostId, Incarnation, SessionId, SnapshotName, TemplateName,
+};
 use sandplane_protocol::api::{
     ExpectedGeneration, ExpectedIncarnation, Host, HostVerification, Session, VmComparison,
 };
@@ -32,6 +34,12 @@ impl Client {
     /// Makes the VMs of a damaged template store its pages with their next snapshot.
     pub async fn report_template_damage(&self, name: &TemplateName) -> Result<(), ClientError> {
         let request = Request::new(Method::POST, format!("/v1/templates/{name}/report-damage"));
+        self.send_with_failover(&request, Latency::Consensus).await.map(drop)
+    }
+
+    /// Makes each create from a named snapshot read it first, until one finds it intact.
+    pub async fn report_snapshot_damage(&self, name: &SnapshotName) -> Result<(), ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/snapshots/{name}/report-damage"));
         self.send_with_failover(&request, Latency::Consensus).await.map(drop)
     }
 

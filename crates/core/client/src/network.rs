@@ -2,14 +2,11 @@
 
 use http::Method;
 use sandplane_lifecycle::{NetworkPolicy, SessionId};
-use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Session, SetNetworkPolicy};
 
 use crate::exchange::{Request, decode_json};
 use crate::failover::Latency;
-use crate::{Client, ClientError, Outcome};
-
-const MAX_ATTEMPT_COUNT: usize = 8;
+use crate::{Client, ClientError};
 
 impl Client {
     /// Replaces what a session's guest may reach, and returns once `policy` is in force. Fails with
@@ -19,21 +16,12 @@ impl Client {
         id: &SessionId,
         policy: &NetworkPolicy,
     ) -> Result<Session, ClientError> {
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            let generation = Some(self.get_session(id).await?.network_generation);
+        let update = move |session: Session| async move {
+            let generation = Some(session.network_generation);
             let request = Request::new(Method::PUT, format!("/v1/sessions/{id}/network"))
                 .with_json(&SetNetworkPolicy { network: policy.clone(), generation });
-            match self.send_with_failover(&request, Latency::Store).await {
-                Err(error) if error.code() != Some(ErrorCode::StaleEpoch) => return Err(error),
-                // An earlier attempt may have been applied.
-                Err(error) if attempt_count == MAX_ATTEMPT_COUNT => {
-                    return Err(ClientError { outcome: Outcome::Unknown, ..error });
-                }
-                Err(_) => {}
-                Ok(response) => return decode_json(response),
-            }
-        }
+            decode_json(self.send_with_failover(&request, Latency::Store).await?)
+        };
+        self.update_setting(id, update).await
     }
 }

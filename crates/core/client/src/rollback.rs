@@ -1,7 +1,6 @@
 //! Giving consent to rollbacks in advance, and ending the wait for a lost zone.
 
 use sandplane_lifecycle::{RollbackPolicy, SessionId, Zone};
-use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Host, HostList, Session};
 use sandplane_protocol::rollback::{ConfirmZoneLost, SetRollbackPolicy};
 
@@ -15,16 +14,17 @@ impl Client {
         id: &SessionId,
         policy: RollbackPolicy,
     ) -> Result<Session, ClientError> {
-        let generation = Some(self.get_session(id).await?.rollback_policy_generation);
-        let path = format!("/v1/sessions/{id}/rollback-policy");
-        match self
-            .post_json(path, &SetRollbackPolicy { policy, generation }, Latency::Consensus)
+        let update = move |session: Session| async move {
+            let request =
+                SetRollbackPolicy { policy, generation: Some(session.rollback_policy_generation) };
+            self.post_json(
+                format!("/v1/sessions/{id}/rollback-policy"),
+                &request,
+                Latency::Consensus,
+            )
             .await
-        {
-            // Another update was applied during this call, which is ordered just before it.
-            Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => self.get_session(id).await,
-            result => result,
-        }
+        };
+        self.update_setting(id, update).await
     }
 
     /// Attests that the machines of all hosts in `zone` are powered off, and returns those hosts.

@@ -13,10 +13,10 @@ macro_rules! define_counters {
         pub struct $name(pub u64);
 
         impl $name {
-            /// Returns the following value.
+            /// Returns the following value. It saturates, since a panic in `apply` would stop every replica.
             #[must_use]
             pub fn next(self) -> Self {
-                Self(self.0 + 1)
+                Self(self.0.saturating_add(1))
             }
         }
 

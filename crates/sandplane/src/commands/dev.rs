@@ -152,7 +152,8 @@ pub(crate) async fn run_dev(arguments: DevArguments, log: &LogArguments) -> anyh
 async fn start_cells(options: &ClusterOptions, min_count: u8) -> anyhow::Result<Vec<LocalCluster>> {
     let exists = |number: &u8| get_cell_directory(&options.data_dir, *number).exists();
     let cell_count = (2..=CellNumber::MAX.0).take_while(exists).last().unwrap_or(1).max(min_count);
-    let mut cells = vec![start_cluster(options).await?];
+    let first_options = ClusterOptions { awaits_router: cell_count > 1, ..options.clone() };
+    let mut cells = vec![start_cluster(&first_options).await?];
     if cell_count == 1 {
         return Ok(cells);
     }

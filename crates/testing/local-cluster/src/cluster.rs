@@ -88,7 +88,9 @@ impl LocalCluster {
             cluster.adopt_store(accepts_empty_store).await.map_err(|error| invalid(&error))?;
         }
         cluster.wait_for_nodes(&hosts).await?;
-        cluster.description.lock().write(&cluster.data_dir)?;
+        if !options.awaits_router {
+            cluster.description.lock().write(&cluster.data_dir)?;
+        }
         Ok(cluster)
     }
 

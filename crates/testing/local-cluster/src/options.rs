@@ -64,6 +64,8 @@ pub struct ClusterOptions {
     /// Accepts an empty store at this start, also if the directory has used an external one.
     /// The default is `true` while the cluster has only used its local store.
     pub accepts_empty_store: Option<bool>,
+    /// Leaves `cluster.json` to [`crate::LocalCluster::start_router`].
+    pub awaits_router: bool,
 }
 
 impl ClusterOptions {
@@ -88,6 +90,7 @@ impl ClusterOptions {
             proxy_factory: None,
             keeps_vms: false,
             accepts_empty_store: None,
+            awaits_router: false,
         }
     }
 

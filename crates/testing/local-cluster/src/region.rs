@@ -46,6 +46,7 @@ impl ClusterOptions {
             port: self.get_port_after_cells(number - 1)?,
             external_store: Some(first.read_s3_config()?),
             accepts_empty_store: Some(accepts_empty_store(self, &self.data_dir)?),
+            awaits_router: false,
             ..self.clone()
         })
     }

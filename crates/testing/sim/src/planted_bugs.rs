@@ -33,6 +33,7 @@ pub enum Detection {
 pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &[] };
 
 const ADOPTION_TEST: &str = "core/lifecycle/tests/machines/recovery/adoption.rs";
+const ANSWERS_TEST: &str = "testing/sim/tests/recovery/answers.rs";
 const CELLS_TEST: &str = "control/router/tests/region/uniqueness.rs";
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const EXPIRY_TEST: &str = "core/lifecycle/tests/machines/expiry.rs";
@@ -238,6 +239,14 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r35_import_forgets_lenders", "testing/sim/tests/recovery/forks.rs"),
     expect_swarm("r35_snapshot_loses_template", P1, "template_object_deleted", 400),
     expect_swarm("r36_entry_takes_earlier_snapshot", P5, "fork_lacks_write", 100),
+    expect_test("client_drops_refused_setting", ANSWERS_TEST),
+    expect_test("failed_create_returns_other_session", ANSWERS_TEST),
+    expect_test("refused_setting_succeeds", ANSWERS_TEST),
+    expect_test("repeated_create_ignores_settings", "core/lifecycle/tests/machines/idempotency.rs"),
+    expect_test("r20_create_ignores_snapshot_damage", ANSWERS_TEST),
+    expect_test("r20_slow_peer_is_ignored", ANSWERS_TEST),
+    expect_test("r29_unarchived_fork_fails_list", ANSWERS_TEST),
+    expect_test("r36_other_fork_is_repeat", "core/lifecycle/tests/machines/catalog.rs"),
     expect_test("r40_former_owner_creates", CELLS_TEST),
     expect_test("r40_handover_omits_ids", CELLS_TEST),
     expect_swarm("r41_qualified_path_is_trusted", Isolation, "foreign_name_resolved", 100),

@@ -1,5 +1,6 @@
 //! Forking a session (R36).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,10 @@ use axum::extract::{Path, State};
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use sandplane_lifecycle::{CatalogCommand, ForkRequest, LogIndex, SessionId};
+use sandplane_encoding::Numbered;
+use sandplane_lifecycle::{
+    CatalogCommand, Epoch, ForkRequest, LogIndex, PriorityClass, SavePoint, SessionId,
+};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
@@ -26,6 +30,31 @@ use crate::tombstones::{has_tombstone, record_lookup};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 128;
 const MAX_CONCURRENT_STARTS: usize = 128;
+
+/// Every field of [`api::ForkSession`]. A later field does not change the encoding while it has its default,
+/// so a repeat has the same hash after an upgrade.
+#[derive(Numbered)]
+struct ForkBody {
+    #[tag(1)]
+    ids: BTreeSet<SessionId>,
+    #[tag(2)]
+    metadata: Option<BTreeMap<String, String>>,
+    #[tag(3)]
+    idle_timeout_seconds: Option<u64>,
+    #[tag(4)]
+    priority: Option<PriorityClass>,
+    #[tag(5)]
+    idle: bool,
+    #[tag(6)]
+    epoch: Option<Epoch>,
+}
+
+impl ForkBody {
+    fn compute_hash(&self) -> u64 {
+        let hash = blake3::hash(&postcard::to_vec(self).expect("the fields are encodable"));
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
 
 /// Create sessions that begin with this one's memory and disk. They have every write that was
 /// acknowledged before this call, and are saved when it returns.
@@ -69,10 +98,28 @@ async fn create_children(
     parent: &SessionId,
     request: &api::ForkSession,
 ) -> Result<bool, ApiError> {
-    let api::ForkSession { ids, metadata, epoch, priority, .. } = request.clone();
-    let is_repeat =
-        || node.read(|state| state.is_repeated_fork(parent, &ids)).map_err(to_api_error);
+    let api::ForkSession { ids, metadata, idle_timeout_seconds, priority, idle, epoch } =
+        request.clone();
     let state = read_recovered_state(node).await?;
+    let body = ForkBody {
+        ids: ids.iter().cloned().collect(),
+        metadata: metadata.clone(),
+        idle_timeout_seconds,
+        priority,
+        idle,
+        epoch,
+    };
+    let request = ForkRequest {
+        // These two are set before the commit.
+        point: SavePoint { session: parent.clone(), index: LogIndex::default(), rollback_count: 0 },
+        lookup_index: None,
+        ids: ids.clone(),
+        metadata,
+        idle_timeout: idle_timeout_seconds.map(Duration::from_secs),
+        priority,
+        body_hash: state.has_version6_rules().then(|| body.compute_hash()),
+    };
+    let is_repeat = || node.read(|state| state.is_repeated_fork(&request)).map_err(to_api_error);
     if ids.len() <= ForkRequest::MAX_CHILD_COUNT
         && ids.iter().any(|id| state.get_session(id).is_some())
     {
@@ -88,10 +135,13 @@ async fn create_children(
         is_repeat().map(|_| index)
     };
     let (lookup_index, point) = try_join(lookups, save_for_entry(node, parent, epoch)).await?;
-    let idle_timeout = request.idle_timeout_seconds.map(Duration::from_secs);
-    let request =
-        ForkRequest { point, ids: ids.clone(), metadata, lookup_index, idle_timeout, priority };
-    Ok(node.propose(CatalogCommand::Fork(request)).await?.map_err(to_entry_error)?.is_new)
+    let command = CatalogCommand::Fork(ForkRequest { point, lookup_index, ..request.clone() });
+    let is_new = node.propose(command).await?.map_err(to_entry_error)?.is_new;
+    if !is_new {
+        // Before rules version 6, the command compares only the ids.
+        is_repeat()?;
+    }
+    Ok(is_new)
 }
 
 /// Gives each of `ids` that has a tombstone its deleted record back. Returns the index of the latest

@@ -22,6 +22,7 @@ mod resume;
 mod rollbacks;
 pub(crate) mod scope;
 mod sessions;
+mod settings;
 mod snapshots;
 mod store;
 mod tenants;
@@ -58,7 +59,7 @@ use crate::node::Node;
         network::set_network_policy, sessions::set_expiry,
         batch::create_sessions, batch::evict_sessions, batch::delete_sessions,
         rollbacks::set_rollback_policy, rollbacks::confirm_zone_lost,
-        verification::verify_session,
+        verification::verify_session, verification::report_snapshot_damage,
         verification::report_template_damage, migration::migrate_session, forks::fork_session, snapshots::create_snapshot,
         snapshots::list_snapshots, snapshots::get_snapshot, snapshots::delete_snapshot,
         hosts::list_hosts, hosts::drain_host, hosts::undrain_host,
@@ -130,6 +131,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
     let operator_routes = Router::new()
         .route("/v1/sessions/{id}/verify", post(verification::verify_session))
+        .route("/v1/snapshots/{name}/report-damage", post(verification::report_snapshot_damage))
         .route("/v1/templates/{name}/report-damage", post(verification::report_template_damage))
         .route("/v1/sessions/{id}/migrate", post(migration::migrate_session))
         .route("/v1/activity", get(activity::get_activity))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use futures::future::select;
-use sandplane_lifecycle::{ClusterState, Refusal, SessionCommand, SessionId};
+use sandplane_lifecycle::{ClusterState, Session, SessionCommand, SessionId};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::node::ConfirmNetworkPolicy;
 use sandplane_protocol::{ApiError, ErrorCode, api};
@@ -14,9 +14,9 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use super::admission::reserve_wait;
 use super::conversions::to_api_error;
 use super::sessions::read_after_commit;
+use super::settings::commit_setting;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_session};
 use super::waiters::Priority;
-use crate::controllers::recovery::read_recovered_state;
 use crate::hosts::get_identity;
 use crate::node::Node;
 
@@ -30,20 +30,13 @@ pub(super) async fn set_network_policy(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetNetworkPolicy>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let generation = match request.generation {
-        Some(generation) => generation,
-        None => {
-            let state = read_recovered_state(&node).await?;
-            state.require_session(&id).map_err(to_api_error)?.network().generation
-        }
-    };
     reserve_wait(&node, &id, Priority::Restore)?;
-    let (session, policy) = (id.clone(), request.network);
-    match node.propose(SessionCommand::UpdateNetworkPolicy { session, generation, policy }).await? {
-        // Another update was applied during this request, which is ordered just before it.
-        Err(Refusal::StaleGeneration { .. }) if request.generation.is_none() => {}
-        outcome => _ = outcome.map_err(to_api_error)?,
-    }
+    let create_command = |generation| {
+        let (session, policy) = (id.clone(), request.network.clone());
+        SessionCommand::UpdateNetworkPolicy { session, generation, policy }
+    };
+    let get_generation = |session: &Session| session.network().generation;
+    commit_setting(&node, &id, request.generation, get_generation, create_command).await?;
     wait_until_in_force(&node, &id).await?;
     read_after_commit(&node, &id).map(Json)
 }

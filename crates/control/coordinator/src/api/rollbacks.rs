@@ -30,9 +30,12 @@ pub(super) async fn set_rollback_policy(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<SetRollbackPolicy>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let (session, policy) = (id.clone(), request.policy);
-    let create_command =
-        |generation| SessionCommand::UpdateRollbackPolicy { session, generation, policy };
+    let policy = request.policy;
+    let create_command = |generation| SessionCommand::UpdateRollbackPolicy {
+        session: id.clone(),
+        generation,
+        policy,
+    };
     let get_generation = Session::rollback_policy_generation;
     update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }

@@ -14,6 +14,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
+use sandplane_testpoint::is_bug_planted;
 use serde::de::DeserializeOwned;
 
 use super::admission::{begin_wait, check_priority_class, reserve_wait};
@@ -23,10 +24,12 @@ use super::commit;
 use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
 use super::resume::wait_for_binding;
 use super::scope::{get_key, get_tenant, qualify_name};
+use super::settings::commit_setting;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
 use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
+use crate::controllers::verification::named_snapshots::check_named_snapshot;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
 use crate::tombstones::{has_tombstone, write_tombstone_for_reply};
@@ -92,7 +95,7 @@ pub(super) async fn create_session(
         check_priority_class(&node, || Some(priority))?;
         reserve_wait(&node, &id, Priority::Restore)?;
     }
-    let accepted = propose_creation(&node, request).await?.map_err(to_api_error)?;
+    let accepted = propose_creation(&node, &request).await?.map_err(to_api_error)?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
     let existing = node.read(|state| {
         let is_settled = |session: &Arc<Session>| {
@@ -123,6 +126,9 @@ pub(super) async fn create_session(
         }
         None => wait_for_binding(&node, &id, accepted).await?.0,
     };
+    if session.dead_reason != Some(DeadReason::Deleted) {
+        check_created_session(&node, &request, accepted.is_new)?;
+    }
     if is_creating && session.state != SessionState::Active {
         // A resume from here could undo an eviction that followed the answer to a hedge.
         return Err(ErrorCode::CreateInterrupted.with_message(format_args!(
@@ -131,6 +137,31 @@ pub(super) async fn create_session(
         )));
     }
     Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(session)))
+}
+
+/// Fails unless a request like `request` has created its session. After a failed create, another request
+/// can take the id before this replica has applied either.
+fn check_created_session(
+    node: &Node,
+    request: &NewSession,
+    was_applied: bool,
+) -> Result<(), ApiError> {
+    let id = &request.id;
+    let (is_same, is_deleted) = node.read(|state| {
+        let is_deleted =
+            state.get_session(id).is_none_or(|it| it.dead_reason() == Some(DeadReason::Deleted));
+        (state.is_repeated_create(request), is_deleted)
+    });
+    if is_same || is_bug_planted("failed_create_returns_other_session") {
+        Ok(())
+    } else if was_applied || is_deleted {
+        // A 4xx would claim that nothing was applied.
+        Err(ErrorCode::Unavailable.with_message(format_args!(
+            "the create of session {id} has failed, or the session was deleted during the request"
+        )))
+    } else {
+        Err(to_api_error(Refusal::SessionExists(id.clone())))
+    }
 }
 
 pub(super) fn check_metadata_size(metadata: &BTreeMap<String, String>) -> Result<(), ApiError> {
@@ -144,8 +175,11 @@ pub(super) fn check_metadata_size(metadata: &BTreeMap<String, String>) -> Result
 }
 
 /// Commits the creation of a session, unless its id belonged to one whose record was removed.
-async fn propose_creation(node: &Node, request: NewSession) -> Result<Outcome, ApiError> {
+async fn propose_creation(node: &Node, request: &NewSession) -> Result<Outcome, ApiError> {
     check_restored_store(node, &request.id).await?;
+    if let Some(name) = &request.snapshot {
+        Box::pin(check_named_snapshot(node, name, &request.id)).await?;
+    }
     for _ in 0..MAX_LOOKUP_COUNT {
         let id = &request.id;
         let (is_lookup_needed, removal_index) =
@@ -193,7 +227,14 @@ pub(super) async fn list_sessions(
     let state = read_recovered_state(&node).await?;
     let (host, cursor) =
         (query.host.as_ref(), query.cursor.as_ref().map(qualify_name).transpose()?);
-    let mut matches = state.list_tenant_sessions(get_tenant(), query.state, host, cursor);
+    // No reply has reported the fork of such a child yet (R29).
+    let is_unarchived_fork = |session: &Session| {
+        session.is_new_fork()
+            && is_idle_before_archive(session)
+            && !is_bug_planted("r29_unarchived_fork_fails_list")
+    };
+    let matches = state.list_tenant_sessions(get_tenant(), query.state, host, cursor);
+    let mut matches = matches.filter(|session| !is_unarchived_fork(session));
     let sessions: Vec<_> = matches
         .by_ref()
         .take(limit)
@@ -264,9 +305,9 @@ pub(super) async fn set_idle_timeout(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetIdleTimeout>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let (session, timeout) = (id.clone(), request.seconds.map(Duration::from_secs));
+    let timeout = request.seconds.map(Duration::from_secs);
     let create_command =
-        |generation| SessionCommand::UpdateIdleTimeout { session, generation, timeout };
+        |generation| SessionCommand::UpdateIdleTimeout { session: id.clone(), generation, timeout };
     let get_generation = Session::idle_timeout_generation;
     update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }
@@ -281,9 +322,9 @@ pub(super) async fn set_max_unsaved_age(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetMaxUnsavedAge>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let (session, age) = (id.clone(), request.seconds.map(Duration::from_secs));
+    let age = request.seconds.map(Duration::from_secs);
     let create_command =
-        |generation| SessionCommand::UpdateMaxUnsavedAge { session, generation, age };
+        |generation| SessionCommand::UpdateMaxUnsavedAge { session: id.clone(), generation, age };
     let get_generation = Session::max_unsaved_age_generation;
     update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }
@@ -298,33 +339,22 @@ pub(super) async fn set_expiry(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::SetExpiry>,
 ) -> Result<Json<api::Session>, ApiError> {
-    let (session, policy) = (id.clone(), request.expiry.into());
+    let policy = request.expiry.into();
     let create_command =
-        |generation| SessionCommand::UpdateExpiryPolicy { session, generation, policy };
+        |generation| SessionCommand::UpdateExpiryPolicy { session: id.clone(), generation, policy };
     let get_generation = Session::expiry_generation;
     update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
 }
 
-/// Commits the update of a setting at `expected_generation`, or else at its current generation.
+/// Like [`commit_setting`], and returns the session.
 pub(super) async fn update_setting(
     node: &Node,
     id: &SessionId,
     expected_generation: Option<Generation>,
     get_generation: fn(&Session) -> Generation,
-    create_command: impl FnOnce(Generation) -> SessionCommand,
+    create_command: impl Fn(Generation) -> SessionCommand,
 ) -> Result<api::Session, ApiError> {
-    let generation = match expected_generation {
-        Some(generation) => generation,
-        None => {
-            let state = read_recovered_state(node).await?;
-            get_generation(&*state.require_session(id).map_err(to_api_error)?)
-        }
-    };
-    match node.propose(create_command(generation)).await? {
-        // Another update was applied during this request, which is ordered just before it.
-        Err(Refusal::StaleGeneration { .. }) if expected_generation.is_none() => {}
-        outcome => _ = outcome.map_err(to_api_error)?,
-    }
+    commit_setting(node, id, expected_generation, get_generation, create_command).await?;
     read_after_commit(node, id)
 }
 

@@ -7,10 +7,11 @@ use axum::Json;
 use axum::extract::{Path, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
-    CatalogCommand, Integrity, IntegrityCommand, LogIndex, ResumeOptions, SessionId, TemplateName,
+    CatalogCommand, Integrity, IntegrityCommand, LogIndex, ResumeOptions, SessionId, SnapshotName,
+    TemplateName,
 };
 use sandplane_protocol::json::Checked;
-use sandplane_protocol::{ApiError, api};
+use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::commit;
 use super::conversions::{describe_session, to_api_error};
@@ -61,6 +62,27 @@ pub(super) async fn report_template_damage(
     for build in builds {
         commit(&node, CatalogCommand::ReportTemplateDamage(build)).await?;
     }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Report a damaged object of a named snapshot. Until a coordinator finds the snapshot intact, each create
+/// from it reads it first.
+#[utoipa::path(
+    post, path = "/v1/snapshots/{name}/report-damage", params(("name" = String, Path)),
+    responses((status = 204, description = "The report is recorded"), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn report_snapshot_damage(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<SnapshotName>>,
+) -> Result<StatusCode, ApiError> {
+    let state = node.read_linearizable(Clone::clone).await?;
+    if !state.has_version6_rules() {
+        return Err(
+            ErrorCode::InvalidState.with_message("the cluster has not switched to rules version 6")
+        );
+    }
+    let entry = state.require_snapshot(&name).map_err(to_api_error)?.get_source().entry;
+    commit(&node, IntegrityCommand::ReportSnapshotDamage(entry)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

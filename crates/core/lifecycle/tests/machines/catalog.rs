@@ -1,6 +1,7 @@
 //! Named snapshots, forks, and what they keep of their parents' objects.
 
 use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
 
@@ -20,6 +21,7 @@ fn create_fork(point: &SavePoint, ids: &[&str]) -> CatalogCommand {
         lookup_index: None,
         idle_timeout: None,
         priority: None,
+        body_hash: None,
     })
 }
 
@@ -188,4 +190,42 @@ fn fork_has_the_network_policy_and_the_idle_timeout_of_its_parent() {
     fixture.commit(create_fork(&point, &["c"]));
     let child = fixture.state.require_session(&parse_name("c")).unwrap();
     assert_eq!((child.network().get_policy(), child.idle_timeout()), (&policy, timeout));
+}
+
+/// Returns how many forks that differ from one with `body_hash` count as its repeats.
+fn count_accepted_forks(body_hash: Option<u64>) -> usize {
+    let (mut fixture, point) = create_idle_parent();
+    let CatalogCommand::Fork(request) = create_fork(&point, &["c", "d"]) else { panic!() };
+    let original = ForkRequest { body_hash, ..request };
+    fixture.commit(CatalogCommand::Fork(original.clone()));
+    assert!(
+        !fixture
+            .assert_no_effect(CatalogCommand::Fork(original.clone()))
+            .expect("the repeat is accepted")
+            .is_new
+    );
+    let other = ForkRequest { body_hash: Some(2), ..original };
+    let variants = [
+        ForkRequest { ids: vec![parse_name("c")], ..other.clone() },
+        ForkRequest { metadata: Some([("job".into(), "2".into())].into()), ..other.clone() },
+        ForkRequest { priority: Some(PriorityClass::Batch), ..other.clone() },
+        ForkRequest { idle_timeout: Some(std::time::Duration::from_secs(5)), ..other.clone() },
+        other,
+    ];
+    let outcomes = variants.map(|variant| fixture.assert_no_effect(CatalogCommand::Fork(variant)));
+    outcomes
+        .iter()
+        .filter(|outcome| **outcome != Err(Refusal::SessionExists(parse_name("c"))))
+        .count()
+}
+
+#[test]
+fn repeated_fork_equals_its_original() {
+    assert_eq!(count_accepted_forks(Some(1)), 0);
+    // Without a hash, the children show every difference but the last.
+    assert_eq!(count_accepted_forks(None), 1);
+    assert_eq!(
+        run_with_planted_bug("r36_other_fork_is_repeat", || count_accepted_forks(Some(1))),
+        5
+    );
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::*;
+use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::*;
 
@@ -93,4 +94,52 @@ fn duplicate_or_excessive_max_unsaved_age_changes_nothing() {
     fixture.assert_no_effect(create_command(0, 0)).unwrap_err();
     fixture.assert_no_effect(create_command(2, u64::MAX)).unwrap_err();
     assert_eq!(fixture.get_assignment("a").max_unsaved_age, Some(Duration::from_secs(10)));
+}
+
+/// Returns how many creates with another setting count as repeats, before and after updates of the settings.
+fn count_accepted_variants(version: RulesVersion) -> usize {
+    let mut fixture = Fixture::with_rules(version);
+    let original = create_request("s");
+    fixture.commit(SessionCommand::Create(original.clone(), None));
+    let (age, policy) = (Some(Duration::from_secs(5)), RollbackPolicy::Automatic);
+    let variants = [
+        NewSession { max_unsaved_age: age, ..original.clone() },
+        NewSession { rollback_policy: Some(policy), ..original.clone() },
+        NewSession { network: NetworkPolicy::CLOSED, ..original.clone() },
+        NewSession { priority: PriorityClass::Batch, ..original.clone() },
+    ];
+    let count_repeats = |fixture: &mut Fixture| {
+        assert!(fixture.state.is_repeated_create(&original));
+        assert!(
+            !fixture
+                .assert_no_effect(SessionCommand::Create(original.clone(), None))
+                .expect("the repeat is accepted")
+                .is_new
+        );
+        let is_repeat = |variant: &&NewSession| {
+            let is_accepted =
+                fixture.assert_no_effect(SessionCommand::Create((*variant).clone(), None)).is_ok();
+            // A coordinator checks this too, which also covers the time before the switch.
+            let is_repeat = fixture.state.is_repeated_create(variant);
+            assert!(is_accepted == is_repeat || (is_accepted && version < RulesVersion::Version6));
+            is_repeat
+        };
+        variants.iter().filter(is_repeat).count()
+    };
+    let count = count_repeats(&mut fixture);
+    let (session, generation) = (get_session_id, Generation(0));
+    fixture.commit(SessionCommand::UpdateMaxUnsavedAge { session: session(), generation, age });
+    fixture.commit(SessionCommand::UpdateRollbackPolicy { session: session(), generation, policy });
+    let policy = NetworkPolicy::CLOSED;
+    fixture.commit(SessionCommand::UpdateNetworkPolicy { session: session(), generation, policy });
+    count + count_repeats(&mut fixture)
+}
+
+#[test]
+fn repeated_create_equals_its_original_in_every_setting() {
+    let count_latest = || count_accepted_variants(RulesVersion::LATEST);
+    assert_eq!(count_latest(), 0);
+    assert_eq!(run_with_planted_bug("repeated_create_ignores_settings", count_latest), 8);
+    // These rules keep no initial value of the three updated settings.
+    assert_eq!(count_accepted_variants(RulesVersion::Version5), 3);
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod checkpoints;
 mod encoding;
 mod expiry;
+mod extreme_values;
 mod fixture;
 mod hosts;
 mod idempotency;

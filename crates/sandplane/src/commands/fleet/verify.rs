@@ -222,6 +222,15 @@ impl Report {
         for template in state.templates().filter(|it| corrupt_snapshots.contains(&it.snapshot)) {
             client.report_template_damage(&template.name).await?;
         }
+        for named in state.list_snapshots(None).filter(|_| state.has_version6_rules()) {
+            if corrupt_snapshots.contains(named.get_snapshot())
+                && let Err(error) = client.report_snapshot_damage(named.get_name()).await
+            {
+                let subject = format!("snapshot {}", named.get_name());
+                let message = format_args!("the coordinators did not record the result: {error}");
+                self.add_finding(FindingKind::SnapshotUnchecked, subject, message);
+            }
+        }
         // A later snapshot of the same session can inherit the damage.
         let damaged_ids: BTreeSet<_> =
             corrupt_snapshots.iter().filter_map(|snapshot| snapshot.origin.get_session()).collect();

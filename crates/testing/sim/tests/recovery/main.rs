@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod acceptances;
+mod answers;
 mod archive;
 mod archive_comparison;
 mod backups;

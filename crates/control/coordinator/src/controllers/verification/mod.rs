@@ -1,6 +1,7 @@
 //! The leader's own reads of the snapshots whose verification is requested.
 
 pub(crate) mod confirmation;
+pub(crate) mod named_snapshots;
 mod queue;
 mod rechecks;
 mod repair;

@@ -58,6 +58,9 @@ pub struct Source {
     /// The entry's name, or `None` for a fork.
     #[tag(3)]
     pub snapshot: Option<SnapshotName>,
+    /// See [`crate::ForkRequest::body_hash`].
+    #[tag(4)]
+    pub(super) fork_body_hash: Option<u64>,
 }
 
 /// An accepted checkpoint request, whose writes an entry must hold (R36).
@@ -120,7 +123,7 @@ impl Session {
 }
 
 impl ClusterState {
-    fn get_source_entry(&self, session: &Session) -> Option<&Entry> {
+    pub(super) fn get_source_entry(&self, session: &Session) -> Option<&Entry> {
         self.catalog.entries.get(&session.get_source()?.entry)
     }
 }
@@ -158,7 +161,12 @@ impl Transaction<'_> {
             snapshot: saved.snapshot.clone(),
             unix_millis: saved.unix_millis,
             platform: parent.extension().recovery.platform.clone(),
-            source: Arc::new(Source { entry: index, parent: parent.id.clone(), snapshot: name }),
+            source: Arc::new(Source {
+                entry: index,
+                parent: parent.id.clone(),
+                snapshot: name,
+                fork_body_hash: None,
+            }),
         })
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sandplane_encoding::Numbered;
+use sandplane_testpoint::is_bug_planted;
 
 use crate::cluster::session::transitions::validate_idle_timeout;
 use crate::cluster::tenant::check_same_tenant;
@@ -38,6 +39,9 @@ pub struct ForkRequest {
     /// Their class, if not the parent's.
     #[tag(40)]
     pub priority: Option<PriorityClass>,
+    /// Identifies the client's request, which only a repeat shares. It needs rules version 6.
+    #[tag(41)]
+    pub body_hash: Option<u64>,
 }
 
 impl ForkRequest {
@@ -55,8 +59,50 @@ impl Session {
 }
 
 impl ClusterState {
-    /// Returns whether a fork of `parent` has created `ids`, and refuses a fork that cannot.
-    pub fn is_repeated_fork(&self, parent: &SessionId, ids: &[SessionId]) -> Result<bool, Refusal> {
+    /// Returns whether a request like `request` has created its children, and refuses it if it cannot.
+    pub fn is_repeated_fork(&self, request: &ForkRequest) -> Result<bool, Refusal> {
+        let is_forked = self.has_forked(&request.point.session, &request.ids)?;
+        let mut children = request.ids.iter().filter_map(|id| self.get_session(id));
+        match children.find(|child| child.deleted_at_epoch.is_none()) {
+            Some(child) if !self.is_child_of(&child, request) => {
+                Err(Refusal::SessionExists(child.id.clone()))
+            }
+            _ => Ok(is_forked),
+        }
+    }
+
+    /// Returns whether the fork that has created `child` may equal `request`.
+    fn is_child_of(&self, child: &Session, request: &ForkRequest) -> bool {
+        let ForkRequest {
+            ids,
+            metadata,
+            idle_timeout,
+            priority,
+            body_hash,
+            point: _,
+            lookup_index: _,
+        } = request;
+        if is_bug_planted("r36_other_fork_is_repeat") {
+            return true;
+        }
+        let original_hash = child.get_source().and_then(|source| source.fork_body_hash);
+        if let Some((original_hash, body_hash)) = original_hash.zip(*body_hash) {
+            return original_hash == body_hash;
+        }
+        // A fork before rules version 6 has left only its children.
+        let ids = BTreeSet::from_iter(ids);
+        let mut siblings =
+            self.get_source_entry(child).into_iter().flat_map(|entry| &entry.children);
+        siblings.all(|id| ids.contains(id))
+            && metadata.as_ref().is_none_or(|metadata| child.spec.metadata.to_map() == *metadata)
+            && priority.is_none_or(|priority| child.get_priority() == priority)
+            && (idle_timeout.is_none()
+                || child.idle_timeout == *idle_timeout
+                || child.idle_timeout_generation() != Default::default())
+    }
+
+    /// Returns whether one fork of `parent` has created all of `ids`, and refuses a fork that cannot.
+    fn has_forked(&self, parent: &SessionId, ids: &[SessionId]) -> Result<bool, Refusal> {
         let distinct_count = BTreeSet::from_iter(ids).len();
         if distinct_count != ids.len() || !(1..=ForkRequest::MAX_CHILD_COUNT).contains(&ids.len()) {
             return Err(Refusal::OutOfRange(format!(
@@ -90,13 +136,19 @@ impl ClusterState {
 
 impl Transaction<'_> {
     pub(super) fn fork_session(&mut self, request: ForkRequest) -> Result<(), Refusal> {
-        let ForkRequest { point, ids, metadata, lookup_index, idle_timeout, priority } = request;
+        let is_repeat = if self.state.has_version6_rules() {
+            self.state.is_repeated_fork(&request)
+        } else {
+            self.state.has_forked(&request.point.session, &request.ids)
+        };
+        let ForkRequest { point, ids, metadata, lookup_index, idle_timeout, priority, body_hash } =
+            request;
         validate_idle_timeout(idle_timeout)?;
         for id in &ids {
             check_same_tenant(id, &point.session, Refusal::UnknownSession)?;
         }
         ids.iter().try_for_each(|id| self.state.check_lookup(id, lookup_index))?;
-        if self.state.is_repeated_fork(&point.session, &ids)? {
+        if is_repeat? {
             self.accepted.is_new = false;
             return Ok(());
         }
@@ -110,6 +162,9 @@ impl Transaction<'_> {
         let parent = self.state.require_session(&point.session)?;
         self.state.check_quotas(&parent.id, Usage { sessions: ids.len() as u64, ..Usage::ZERO })?;
         let mut inheritance = self.add_entry(&point, None)?;
+        if self.state.has_version6_rules() {
+            Arc::make_mut(&mut inheritance.source).fork_body_hash = body_hash;
+        }
         if let Some(metadata) = metadata {
             Arc::make_mut(&mut inheritance.spec).metadata = metadata.into();
         }

@@ -25,6 +25,8 @@ pub struct NamedSnapshot {
     pub(crate) inheritance: Inheritance,
     #[tag(3, required)]
     request_id: CallId,
+    #[tag(4)]
+    damage_report_index: Option<LogIndex>,
 }
 
 impl NamedSnapshot {
@@ -46,6 +48,11 @@ impl NamedSnapshot {
     /// Returns where it is stored.
     pub fn get_snapshot(&self) -> &SnapshotRef {
         &self.inheritance.snapshot
+    }
+
+    /// Returns the log index of the latest report of damage, until a coordinator has read it intact.
+    pub fn get_damage_report_index(&self) -> Option<LogIndex> {
+        self.damage_report_index
     }
 
     /// Returns when it was saved, in milliseconds since 1970.
@@ -155,9 +162,32 @@ impl Transaction<'_> {
         self.state.usage.replace_usage(&name, Usage::ZERO, Usage::SNAPSHOT);
         let (id, catalog) = (inheritance.source.entry, &mut self.state.catalog);
         catalog.snapshot_names.insert(name.clone(), id);
-        catalog.entries[&id].named_snapshot =
-            Some(Arc::new(NamedSnapshot { name, inheritance, request_id }));
+        catalog.entries[&id].named_snapshot = Some(Arc::new(NamedSnapshot {
+            name,
+            inheritance,
+            request_id,
+            damage_report_index: None,
+        }));
         Ok(())
+    }
+
+    fn get_named_snapshot_mut(&mut self, id: LogIndex) -> Option<&mut NamedSnapshot> {
+        self.state.catalog.entries.get_mut(&id)?.named_snapshot.as_mut().map(Arc::make_mut)
+    }
+
+    /// Does nothing unless the entry `id` has a name.
+    pub(crate) fn report_snapshot_damage(&mut self, id: LogIndex) {
+        let (index, is_enabled) = (self.index(), self.state.has_version6_rules());
+        if is_enabled && let Some(snapshot) = self.get_named_snapshot_mut(id) {
+            snapshot.damage_report_index = Some(index);
+        }
+    }
+
+    /// Keeps a report that is later than `report_index`.
+    pub(crate) fn clear_snapshot_damage(&mut self, id: LogIndex, report_index: LogIndex) {
+        if let Some(snapshot) = self.get_named_snapshot_mut(id) {
+            snapshot.damage_report_index.take_if(|index| *index <= report_index);
+        }
     }
 
     /// Accepts a repeat, after which the name may belong to a later entry.

@@ -21,6 +21,8 @@ use crate::{
 
 /// The number of fences among which one tenant's snapshot names are divided.
 const NAME_FENCE_COUNT: u32 = 4096;
+/// Exceeds every log index, and leaves room for later changes of the region.
+const MAX_REGION_VERSION: LogIndex = LogIndex(1 << 62);
 
 /// One cell of a region.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -55,7 +57,7 @@ impl Region {
 
     fn find_cell(&self, cluster: &ClusterId) -> Option<CellNumber> {
         let index = self.members.iter().position(|member| member.cluster == *cluster)?;
-        Some(CellNumber(index as u8 + 1))
+        u8::try_from(index + 1).ok().map(CellNumber)
     }
 }
 
@@ -276,7 +278,7 @@ impl Transaction<'_> {
             None => members.push(member),
         }
         // After an import, the log's index can be below the recorded version.
-        let version = self.index().max(LogIndex(self.state.cell.region.version.0 + 1));
+        let version = self.index().max(self.state.cell.region.version.next());
         self.store_region(Region { members, version })?;
         self.state.cell.region_id = Some(region_id);
         Ok(())
@@ -293,6 +295,12 @@ impl Transaction<'_> {
         }
         if self.state.id.as_ref().and_then(|id| region.find_cell(id)).is_none() {
             return Err(refuse("the cluster is not among the members"));
+        }
+        if region.version > MAX_REGION_VERSION && self.state.has_version6_rules() {
+            return Err(Refusal::OutOfRange(format!(
+                "version is {}, but must be at most {MAX_REGION_VERSION}",
+                region.version
+            )));
         }
         let is_complete = region.members.len() >= current.members.len();
         if region.is_later_than(current) {

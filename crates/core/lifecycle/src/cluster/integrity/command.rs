@@ -28,6 +28,13 @@ pub enum IntegrityCommand {
         #[tag(4)]
         damage: Option<String>,
     },
+    /// Makes each create from the named snapshot with this generation read it first. It needs rules
+    /// version 6.
+    #[tag(10)]
+    ReportSnapshotDamage(LogIndex),
+    /// Records that a coordinator read that snapshot intact after the report at the second index.
+    #[tag(11)]
+    ClearSnapshotDamage(LogIndex, LogIndex),
 }
 
 impl IntegrityCommand {
@@ -36,6 +43,14 @@ impl IntegrityCommand {
             Self::RequestVerification(id) => transaction.request_verification(&id),
             Self::RecordVerification { session, snapshot, examined_index, damage } => {
                 transaction.record_verification(&session, snapshot, examined_index, damage)
+            }
+            Self::ReportSnapshotDamage(entry) => {
+                transaction.report_snapshot_damage(entry);
+                Ok(())
+            }
+            Self::ClearSnapshotDamage(entry, report_index) => {
+                transaction.clear_snapshot_damage(entry, report_index);
+                Ok(())
             }
         }
     }
@@ -47,6 +62,7 @@ impl SubjectCommand for IntegrityCommand {
             Self::RequestVerification(_) => EventCause::VerificationRequested,
             Self::RecordVerification { damage: None, .. } => EventCause::SnapshotIntact,
             Self::RecordVerification { .. } => EventCause::SnapshotCorrupt,
+            Self::ReportSnapshotDamage(_) | Self::ClearSnapshotDamage(..) => EventCause::Other,
         }
     }
 }

@@ -132,6 +132,10 @@ impl Transaction<'_> {
         examined_index: LogIndex,
         mut damage: Option<String>,
     ) -> Result<(), Refusal> {
+        // The damaged object can be one that the session shares with its named snapshot.
+        let session =
+            self.state.get_session(id).filter(|it| damage.is_some() && it.damage().is_none());
+        let suspect_entry = session.and_then(|session| Some(session.get_source()?.entry));
         self.update_session(id, |transaction, session| {
             if session.saved_id() != Some(snapshot) || session.is_verified_since(examined_index) {
                 return Err(Refusal::StaleObservation);
@@ -165,7 +169,11 @@ impl Transaction<'_> {
                 transaction.activate(session);
             }
             Ok(())
-        })
+        })?;
+        if let Some(entry) = suspect_entry {
+            self.report_snapshot_damage(entry);
+        }
+        Ok(())
     }
 }
 

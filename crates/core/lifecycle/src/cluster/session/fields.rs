@@ -56,6 +56,9 @@ pub(crate) struct SessionExtension {
     pub(crate) migration: super::migration::SessionFields,
     #[tag(40)]
     pub(crate) priority: PriorityClass,
+    /// Set once one of them has been updated.
+    #[tag(70)]
+    pub(crate) initial_settings: Option<Arc<super::repeats::InitialSettings>>,
 }
 
 /// What hosts reported about the latest activated VM.

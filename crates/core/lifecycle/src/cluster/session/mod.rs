@@ -20,6 +20,7 @@ pub(crate) mod history;
 pub(crate) mod migration;
 pub(crate) mod network;
 pub(crate) mod records;
+mod repeats;
 pub(crate) mod reports;
 pub(crate) mod resume;
 pub(crate) mod resume_plan;

@@ -69,10 +69,11 @@ impl Transaction<'_> {
         expected: Generation,
         policy: NetworkPolicy,
     ) -> Result<(), Refusal> {
-        self.update_session(id, |_, session| {
+        self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             let current = session.network().generation;
             if current == expected {
+                transaction.keep_initial_settings(session);
                 session.extension_mut().network = SessionNetwork::new(policy, current.next());
             } else if !current.follows(expected) || *session.network().get_policy() != policy {
                 return Err(Refusal::StaleGeneration { expected, current });

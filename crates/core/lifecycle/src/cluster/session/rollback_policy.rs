@@ -134,7 +134,7 @@ impl Transaction<'_> {
         expected: Generation,
         policy: RollbackPolicy,
     ) -> Result<(), Refusal> {
-        self.update_session(id, |_, session| {
+        self.update_session(id, |transaction, session| {
             // The owner of a session that died unsaved can still consent to its restart.
             if session.deleted_at_epoch.is_some() {
                 return Err(Refusal::Dead(DeadReason::Deleted));
@@ -146,6 +146,7 @@ impl Transaction<'_> {
             if expected != current {
                 return Err(Refusal::StaleGeneration { expected, current });
             }
+            transaction.keep_initial_settings(session);
             session.extension_mut().rollback.generation = current.next();
             session.set_rollback_policy(policy);
             Ok(())

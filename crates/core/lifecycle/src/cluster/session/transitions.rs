@@ -34,9 +34,16 @@ impl Transaction<'_> {
         let candidates = std::mem::take(&mut request.candidates);
         let (snapshot, tag) = (request.snapshot.clone(), request.tag.clone());
         let priority = request.priority;
+        let has_same_settings = record.as_ref().is_some_and(|existing| {
+            if self.state.has_version6_rules() {
+                existing.has_initial_settings(&request)
+            } else {
+                existing.may_have_initial_policy(&policy)
+            }
+        });
         let spec = self.state.resolve_spec(request)?;
         if let Some(existing) = record.filter(Session::exists) {
-            if *existing.spec != spec || !existing.may_have_initial_policy(&policy) {
+            if *existing.spec != spec || !has_same_settings {
                 return Err(Refusal::SessionExists(id));
             }
             self.accepted.is_new = false;
@@ -51,6 +58,7 @@ impl Transaction<'_> {
         session.set_max_unsaved_age(max_unsaved_age)?;
         session.set_rollback_policy(rollback_policy);
         session.set_initial_policy(policy);
+        self.replace_initial_settings(&mut session);
         self.start_vm(&mut session, None, &candidates, None)?;
         session.spec = self.state.shared_specs.share_spec(session.spec, &self.state.templates);
         self.store_session(session);

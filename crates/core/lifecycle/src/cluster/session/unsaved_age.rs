@@ -37,7 +37,7 @@ impl Transaction<'_> {
         expected: Generation,
         age: Option<Duration>,
     ) -> Result<(), Refusal> {
-        self.update_session(id, |_, session| {
+        self.update_session(id, |transaction, session| {
             session.check_not_dead()?;
             let current = session.max_unsaved_age_generation();
             if current.follows(expected) && session.max_unsaved_age() == age {
@@ -46,6 +46,7 @@ impl Transaction<'_> {
             if expected != current {
                 return Err(Refusal::StaleGeneration { expected, current });
             }
+            transaction.keep_initial_settings(session);
             session.extension_mut().max_unsaved_age_generation = current.next();
             session.set_max_unsaved_age(age)
         })
