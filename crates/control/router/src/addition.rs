@@ -43,14 +43,15 @@ async fn apply_step(
     client.apply_cell_step(&step).await.map_err(name_cluster(client))
 }
 
-async fn copy_catalog(
+/// One template's failure stops no other.
+async fn copy_templates(
     first: &Client,
     target: &Client,
     copy_builds: &CopyBuilds<'_>,
 ) -> Result<(), AdditionError> {
-    copy_tenants(first, target).await.map_err(name_cluster(target))?;
-    copy_builds(first.clone(), target.clone()).await.map_err(AdditionError::Builds)?;
-    copy_tags(first, target).await.map_err(name_cluster(target))
+    let build_result = copy_builds(first.clone(), target.clone()).await;
+    let tag_result = copy_tags(first, target, |_| true).await;
+    build_result.map_err(AdditionError::Builds).and(tag_result.map_err(name_cluster(target)))
 }
 
 /// Adds the clusters of `new_cells` to the region of `entry`, which is a router, a cell, or a cluster that becomes
@@ -75,7 +76,7 @@ pub async fn add_cells(
         .map(|(_, member)| member)
         .find(|member| member.cluster == first_member.cluster);
     let first_member = relocated_first.unwrap_or(first_member).clone();
-    let first = entry.with_urls(first_member.urls.clone())?;
+    let first = entry.with_member(&first_member)?;
     let region = apply_step(&first, CellStep::AddMember(first_member.clone())).await?.region;
     let (existing, added): (Vec<_>, Vec<_>) = (members.into_iter()).partition(|(_, member)| {
         region.members.iter().any(|known| known.cluster == member.cluster)
@@ -87,7 +88,8 @@ pub async fn add_cells(
     synchronize_from(&first, copy_builds).await?;
     for (client, member) in added {
         apply_step(client, CellStep::Reserve(first_member.cluster.clone())).await?;
-        copy_catalog(&first, client, copy_builds).await?;
+        copy_tenants(&first, client).await.map_err(name_cluster(client))?;
+        copy_templates(&first, client, copy_builds).await?;
         apply_step(&first, CellStep::AddMember(member)).await?;
         synchronize_from(&first, copy_builds).await?;
     }
@@ -101,7 +103,7 @@ pub async fn synchronize_cells(
     copy_builds: &CopyBuilds<'_>,
 ) -> Result<(), AdditionError> {
     match entry.get_cell().await.map_err(name_cluster(entry))?.region.members.first() {
-        Some(first) => synchronize_from(&entry.with_urls(first.urls.clone())?, copy_builds).await,
+        Some(first) => synchronize_from(&entry.with_member(first)?, copy_builds).await,
         None => Ok(()),
     }
 }
@@ -114,23 +116,27 @@ async fn synchronize_from(
     let mut members = cell.region.clone();
     // After an import, the other cells know of the tenants and keys that were added since the backup.
     for member in cell.region.members.iter().filter(|_| !cell.is_open).skip(1) {
-        let client = first.with_urls(member.urls.clone())?;
+        let client = first.with_member(member)?;
         let other = client.get_cell().await.map_err(name_cluster(&client))?;
-        // One that was imported too can have revoked keys.
-        if other.is_open {
-            recover_tenants(first, &client).await.map_err(name_cluster(first))?;
-        }
+        recover_tenants(first, &client, other.is_open).await.map_err(name_cluster(first))?;
         if other.region.members.len() > members.members.len() {
             members = other.region;
         }
     }
     // Unlike a read, this returns only archived members.
     let region = apply_step(first, CellStep::SetRegion(members)).await?.region;
-    let clients = region.members.iter().map(|member| first.with_urls(member.urls.clone()));
+    let clients = region.members.iter().map(|member| first.with_member(member));
     let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
+    let mut template_result = Ok(());
     for ((number, _), client) in region.list_cells().zip(&clients).skip(1) {
+        // A new or imported cell accepts keys once it has the region.
+        copy_tenants(first, client).await.map_err(name_cluster(client))?;
         let cell = apply_step(client, CellStep::SetRegion(region.clone())).await?;
-        copy_catalog(first, client, copy_builds).await?;
+        let result = copy_templates(first, client, copy_builds).await;
+        if result.is_err() && !cell.is_open {
+            return result;
+        }
+        template_result = template_result.and(result);
         for source in cell.pending_imports {
             import_ids((source, &clients[usize::from(source.0) - 1]), (number, client)).await?;
         }
@@ -139,7 +145,7 @@ async fn synchronize_from(
     for client in clients.iter().skip(1).rev().skip(1) {
         copy_tenants(first, client).await.map_err(name_cluster(client))?;
     }
-    Ok(())
+    template_result
 }
 
 async fn import_ids(

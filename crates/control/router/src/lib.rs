@@ -1,4 +1,4 @@
-//! One API for the cells of a region, and the procedure that adds a cell.
+//! One API for the cells of a region, and the procedures that add a cell and keep its catalog current.
 //!
 //! The router stores nothing, and no promise rests on it: each cell checks in `apply` that it owns the id
 //! of a new session (R40). It forwards the caller's token, and sends each request to at most one replica of a cell.
@@ -7,6 +7,7 @@ mod addition;
 mod batches;
 mod catalog;
 mod cell;
+mod convergence;
 mod listing;
 mod locations;
 mod message;
@@ -29,6 +30,7 @@ use sandplane_protocol::{ApiError, ErrorCode, TokenSet};
 use sandplane_runtime::{Request, Response, Runtime};
 
 pub use crate::addition::{AdditionError, CopyBuilds, add_cells, synchronize_cells};
+pub use crate::convergence::follow_first_cell;
 use crate::message::BufferedRequest;
 use crate::region::Region;
 
@@ -80,6 +82,7 @@ pub fn create_router(runtime: Runtime, config: RouterConfig) -> Result<Router, I
         .route("/v1/tenants/{name}/keys/{hash}", put(catalog::add_key).delete(catalog::revoke_key))
         .route("/v1/cluster", get(read_any_cell))
         .route("/v1/cell", get(read_preferring_first_cell).post(refuse_cell_route))
+        .route("/v1/cell/tenants", get(read_preferring_first_cell))
         .route("/openapi.json", get(read_any_cell))
         .route("/v1/{*path}", any(refuse_cell_route))
         .route("/cells/{number}/v1/{*path}", any(forward_to_cell))

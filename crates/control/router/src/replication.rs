@@ -1,15 +1,24 @@
-//! Copying tenants, keys and templates' tags from the first cell to another.
+//! Copying tenants, keys and templates' tags from the first cell to another (R41).
 //!
-//! Each function repeats its comparison until it finds no difference. So concurrent or interrupted copies
-//! leave the first cell's latest values, in whichever order they run.
+//! Each copy reads the target, then the source, and repeats that until it finds no difference. A write names the
+//! target's generation from that read, so one that arrives after a later change is void. Deleted tenants and revoked
+//! keys need no generation, because every cell records them for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_client::{Cause, Client, ClientError};
-use sandplane_lifecycle::{TemplateName, TemplateTag, TenantName};
+use sandplane_lifecycle::{Generation, ScopedName, TemplateName, TemplateTag, TenantName};
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::{ApiKey, SetTenant, Tenant};
+use sandplane_protocol::api::{
+    ApiKey, Quotas, Removals, SetTenant, SetTenantClosed, Template, Tenant, TenantCatalog,
+    UpdateTags,
+};
+use sandplane_testpoint::is_bug_planted;
 
+/// So many hashes fit into one request.
+const REMOVAL_CHUNK_LENGTH: usize = 4096;
+/// The answers to a write that another write has overtaken.
+const RACE_CODES: [ErrorCode; 2] = [ErrorCode::StaleEpoch, ErrorCode::NotFound];
 const MAX_PASS_COUNT: usize = 8;
 
 fn create_error(message: impl std::fmt::Display) -> ClientError {
@@ -17,7 +26,7 @@ fn create_error(message: impl std::fmt::Display) -> ClientError {
 }
 
 /// Returns `None` for an error with one of `codes`.
-fn ignore_codes<T>(
+pub(crate) fn ignore_codes<T>(
     result: Result<T, ClientError>,
     codes: &[ErrorCode],
 ) -> Result<Option<T>, ClientError> {
@@ -36,32 +45,74 @@ async fn read_tenant(
     Ok((tenant, keys.map(|list| list.keys).unwrap_or_default()))
 }
 
-/// Gives `target` the quotas and keys that tenant `name` has in `source`, or deletes the tenant there.
+/// Fails while `source` recovers, or is imported and lacks the other cells' changes. What it lacks then was not removed.
+async fn check_source_is_open(source: &Client) -> Result<(), ClientError> {
+    if source.get_cell().await?.is_open {
+        return Ok(());
+    }
+    Err(create_error("cell 1 was imported from a backup; run `sandplane cell sync`"))
+}
+
+/// Makes the copies of tenant `name` void that are in transit to `target`. A change that restores the previous value
+/// would otherwise write nothing. If the generation is stale, another write has done that.
+pub(crate) async fn fence_tenant(target: &Client, name: &TenantName) -> Result<(), ClientError> {
+    if let Some(Tenant { is_closed, generation, .. }) =
+        ignore_codes(target.get_tenant(name).await, &RACE_CODES)?
+        && !is_bug_planted("r41_late_quota_copy_applies")
+    {
+        let result =
+            target.set_tenant_closed(name, SetTenantClosed { is_closed, generation }).await;
+        ignore_codes(result, &RACE_CODES)?;
+    }
+    Ok(())
+}
+
+/// Gives `target` the settings and keys that tenant `name` has in `source`, or deletes the tenant there.
 pub(crate) async fn copy_tenant(
     source: &Client,
     target: &Client,
     name: &TenantName,
 ) -> Result<(), ClientError> {
-    let races = [ErrorCode::StaleEpoch, ErrorCode::NotFound];
+    let mut can_close = true;
     for _ in 0..MAX_PASS_COUNT {
         // In this order, a key that only `target` has was revoked in `source`, and is not a new one.
         let (actual, actual_keys) = read_tenant(target, name).await?;
         let (expected, expected_keys) = read_tenant(source, name).await?;
-        let get_quotas = |tenant: &Option<Tenant>| tenant.as_ref().map(|tenant| tenant.quotas);
-        if get_quotas(&actual) == get_quotas(&expected) && actual_keys == expected_keys {
+        let get_settings = |tenant: &Tenant| (tenant.quotas, tenant.is_closed && can_close);
+        if actual.as_ref().map(get_settings) == expected.as_ref().map(get_settings)
+            && actual_keys == expected_keys
+        {
             return Ok(());
         }
+        check_source_is_open(source).await?;
         for key in actual_keys.iter().filter(|key| !expected_keys.contains(key)) {
-            ignore_codes(target.revoke_key(name, &key.hash).await, &races)?;
+            ignore_codes(target.revoke_key(name, &key.hash).await, &RACE_CODES)?;
         }
-        let Some(quotas) = get_quotas(&expected) else {
-            ignore_codes(target.delete_tenant(name).await, &races)?;
+        let Some(Tenant { quotas, is_closed, .. }) = expected else {
+            copy_tags(source, target, |template| template.get_tenant() == *name).await?;
+            ignore_codes(target.delete_tenant(name).await, &RACE_CODES)?;
             continue;
         };
-        let generation = Some(actual.map(|tenant| tenant.generation).unwrap_or_default());
-        ignore_codes(target.set_tenant(name, SetTenant { quotas, generation }).await, &races)?;
+        match actual {
+            Some(Tenant { generation, is_closed: was_closed, .. })
+                if was_closed != is_closed && can_close =>
+            {
+                let request = SetTenantClosed { is_closed, generation };
+                match target.set_tenant_closed(name, request).await {
+                    // Its rules are those of the previous release.
+                    Err(error) if error.code() == Some(ErrorCode::NotFound) => can_close = false,
+                    result => _ = ignore_codes(result, &RACE_CODES)?,
+                }
+            }
+            Some(tenant) if tenant.quotas == quotas => {}
+            _ => {
+                let generation = Some(actual.map(|tenant| tenant.generation).unwrap_or_default());
+                let result = target.set_tenant(name, SetTenant { quotas, generation }).await;
+                ignore_codes(result, &RACE_CODES)?;
+            }
+        }
         for key in expected_keys.iter().filter(|key| !actual_keys.contains(key)) {
-            match ignore_codes(target.add_key(name, &key.hash, &key.settings).await, &races) {
+            match ignore_codes(target.add_key(name, &key.hash, &key.settings).await, &RACE_CODES) {
                 // Its revocation has reached only `target`.
                 Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {
                     source.revoke_key(name, &key.hash).await?;
@@ -73,77 +124,182 @@ pub(crate) async fn copy_tenant(
     Err(create_error(format_args!("tenant {name} changed during each of {MAX_PASS_COUNT} copies")))
 }
 
-/// Calls [`copy_tenant`] for each tenant of either cell.
+/// Reads the catalog of a cell. One of the previous release has no route for that, and shows no removals.
+async fn read_catalog(client: &Client) -> Result<TenantCatalog, ClientError> {
+    if let Some(catalog) = ignore_codes(client.get_tenant_catalog().await, &[ErrorCode::NotFound])?
+    {
+        return Ok(catalog);
+    }
+    let (tenants, mut keys) = (client.list_tenants().await?.tenants, Vec::new());
+    for tenant in &tenants {
+        let list = ignore_codes(client.list_keys(&tenant.name).await, &[ErrorCode::NotFound])?;
+        keys.extend(list.into_iter().flat_map(|list| list.keys));
+    }
+    Ok(TenantCatalog { tenants, keys, ..TenantCatalog::default() })
+}
+
+/// Gives `target`, whose catalog is `actual`, those of `removals` that it lacks.
+async fn add_removals(
+    target: &Client,
+    actual: &TenantCatalog,
+    removals: &Removals,
+) -> Result<(), ClientError> {
+    if !actual.records_removals {
+        for key in actual.keys.iter().filter(|key| removals.keys.contains(&key.hash)) {
+            target.revoke_key(&key.tenant, &key.hash).await?;
+        }
+        return Ok(());
+    }
+    let keys = Vec::from_iter(removals.keys.difference(&actual.removals.keys).cloned());
+    for chunk in keys.chunks(REMOVAL_CHUNK_LENGTH) {
+        let keys = chunk.iter().cloned().collect();
+        target.record_removals(&Removals { keys, ..Removals::default() }).await?;
+    }
+    let tenants = Vec::from_iter(removals.tenants.difference(&actual.removals.tenants).cloned());
+    for chunk in tenants.chunks(REMOVAL_CHUNK_LENGTH) {
+        let tenants = chunk.iter().cloned().collect();
+        target.record_removals(&Removals { tenants, ..Removals::default() }).await?;
+    }
+    Ok(())
+}
+
+/// Gives `target` the deleted tenants and the revoked keys of `source`.
+pub(crate) async fn copy_removals(source: &Client, target: &Client) -> Result<(), ClientError> {
+    add_removals(target, &read_catalog(target).await?, &read_catalog(source).await?.removals).await
+}
+
+type TenantSettings<'a> = BTreeMap<&'a TenantName, (Option<(Quotas, bool)>, Vec<&'a ApiKey>)>;
+
+fn group_by_tenant(catalog: &TenantCatalog) -> TenantSettings<'_> {
+    let mut groups = TenantSettings::new();
+    for tenant in &catalog.tenants {
+        groups.entry(&tenant.name).or_default().0 = Some((tenant.quotas, tenant.is_closed));
+    }
+    for key in &catalog.keys {
+        groups.entry(&key.tenant).or_default().1.push(key);
+    }
+    groups
+}
+
+/// Copies the removals, and calls [`copy_tenant`] for each tenant that differs. One's failure stops no other.
 pub(crate) async fn copy_tenants(source: &Client, target: &Client) -> Result<(), ClientError> {
-    let tenants =
-        [source.list_tenants().await?.tenants, target.list_tenants().await?.tenants].concat();
-    for name in BTreeSet::from_iter(tenants.into_iter().map(|tenant| tenant.name)) {
-        copy_tenant(source, target, &name).await?;
+    let (actual, expected) = (read_catalog(target).await?, read_catalog(source).await?);
+    add_removals(target, &actual, &expected.removals).await?;
+    let (actual, expected) = (group_by_tenant(&actual), group_by_tenant(&expected));
+    let mut result = Ok(());
+    for name in BTreeSet::from_iter(actual.keys().chain(expected.keys())) {
+        if actual.get(name) != expected.get(name) {
+            result = keep_first_refusal(result, copy_tenant(source, target, name).await)?;
+        }
+    }
+    result
+}
+
+/// Returns the first error of `previous` and `next`. Fails at once if a cell has not answered, since each further
+/// request would wait for its timeout too.
+fn keep_first_refusal(
+    previous: Result<(), ClientError>,
+    next: Result<(), ClientError>,
+) -> Result<Result<(), ClientError>, ClientError> {
+    match next {
+        Err(error) if error.is_transient() => Err(error),
+        next => Ok(previous.and(next)),
+    }
+}
+
+/// Gives `first`, which was imported from a backup, the removals of `other`. Unless `other` was imported too, it has
+/// every confirmed change, so `first` also gets its tenants, quotas and keys. A copy would otherwise undo those.
+pub(crate) async fn recover_tenants(
+    first: &Client,
+    other: &Client,
+    is_other_open: bool,
+) -> Result<(), ClientError> {
+    let catalog = read_catalog(other).await?;
+    add_removals(first, &read_catalog(first).await?, &catalog.removals).await?;
+    if !is_other_open {
+        return Ok(());
+    }
+    let deleted_names = read_catalog(first).await?.removals.tenants;
+    for Tenant { name, quotas, .. } in catalog.tenants {
+        if !deleted_names.contains(&name) {
+            first.set_tenant(&name, SetTenant { quotas, generation: None }).await?;
+        }
+    }
+    for key in catalog.keys.iter().filter(|key| !deleted_names.contains(&key.tenant)) {
+        let result = first.add_key(&key.tenant, &key.hash, &key.settings).await;
+        ignore_codes(result, &[ErrorCode::AlreadyExists])?;
     }
     Ok(())
 }
 
-/// Gives `first`, which was imported from a backup, the tenants and keys that only `other` has. A copy would
-/// otherwise remove them for good. The keys that `first` has revoked stay revoked.
-pub(crate) async fn recover_tenants(first: &Client, other: &Client) -> Result<(), ClientError> {
-    for Tenant { name, quotas, .. } in other.list_tenants().await?.tenants {
-        if read_tenant(first, &name).await?.0.is_none() {
-            let settings = SetTenant { quotas, generation: Some(Default::default()) };
-            ignore_codes(first.set_tenant(&name, settings).await, &[ErrorCode::StaleEpoch])?;
-        }
-        for key in other.list_keys(&name).await?.keys {
-            let result = first.add_key(&name, &key.hash, &key.settings).await;
-            ignore_codes(result, &[ErrorCode::AlreadyExists])?;
+/// The `upload_id` of the build that each tag of one template selects.
+type Tags = BTreeMap<TemplateTag, u64>;
+
+/// Returns the tags of the templates for which `is_selected` holds, and the generation of their list.
+async fn read_tags(
+    client: &Client,
+    is_selected: impl Fn(&Template) -> bool,
+) -> Result<(BTreeMap<TemplateName, Tags>, Generation), ClientError> {
+    let (list, mut tags) = (client.get_template_list().await?, BTreeMap::<_, Tags>::new());
+    for build in list.templates {
+        if is_selected(&build) && !build.tags.is_empty() {
+            let build_tags = build.tags.into_iter().map(|tag| (tag, build.upload_id));
+            tags.entry(build.name).or_default().extend(build_tags);
         }
     }
-    Ok(())
+    Ok((tags, list.generation))
 }
 
-type Tags = BTreeMap<(TemplateName, TemplateTag), u64>;
-
-async fn read_tags(client: &Client, is_private_only: bool) -> Result<Tags, ClientError> {
-    let builds = client
-        .list_templates()
-        .await?
-        .into_iter()
-        .filter(|build| build.is_private || !is_private_only);
-    let tags = builds.flat_map(|build| {
-        build.tags.into_iter().map(move |tag| ((build.name.clone(), tag), build.upload_id))
-    });
-    Ok(tags.collect())
+/// Gives `target` the tags of the templates for which `is_selected` holds. It must have their builds. One's failure
+/// stops no other.
+pub(crate) async fn copy_tags(
+    source: &Client,
+    target: &Client,
+    is_selected: impl Fn(&TemplateName) -> bool,
+) -> Result<(), ClientError> {
+    let is_selected = |build: &Template| is_selected(&build.name);
+    let actual = read_tags(target, &is_selected).await?.0;
+    let expected = read_tags(source, &is_selected).await?.0;
+    let mut result = Ok(());
+    for name in BTreeSet::from_iter(actual.keys().chain(expected.keys())) {
+        if actual.get(name) != expected.get(name) {
+            result = keep_first_refusal(result, copy_template_tags(source, target, name).await)?;
+        }
+    }
+    result
 }
 
-/// Gives `target` the tags of the templates that the clients' token may change. It must have their builds.
-pub(crate) async fn copy_tags(source: &Client, target: &Client) -> Result<(), ClientError> {
+/// Like [`copy_tags`], for template `name`.
+pub(crate) async fn copy_template_tags(
+    source: &Client,
+    target: &Client,
+    name: &TemplateName,
+) -> Result<(), ClientError> {
+    // A tenant's list has the public template of a name for which it has none of its own.
     let is_private_only = !source.get_cluster().await?.tenant.is_default();
+    let name = &if is_private_only { name.to_unqualified() } else { name.clone() };
+    let is_selected =
+        |build: &Template| build.name == *name && (build.is_private || !is_private_only);
     for _ in 0..MAX_PASS_COUNT {
-        let actual = read_tags(target, is_private_only).await?;
-        let expected = read_tags(source, is_private_only).await?;
-        let mut changes = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for key in
-            actual.keys().chain(expected.keys()).filter(|key| actual.get(key) != expected.get(key))
-        {
-            changes
-                .entry(key.0.clone())
-                .or_default()
-                .insert(key.1.clone(), expected.get(key).copied());
-        }
-        if changes.is_empty() {
+        let (mut actual, generation) = read_tags(target, is_selected).await?;
+        let actual = actual.remove(name).unwrap_or_default();
+        let expected = read_tags(source, is_selected).await?.0.remove(name).unwrap_or_default();
+        if actual == expected {
             return Ok(());
         }
-        let mut incomplete_name = None;
-        for (name, tags) in changes {
-            if ignore_codes(target.update_tags(&name, tags).await, &[ErrorCode::NotFound])?
-                .is_none()
-            {
-                incomplete_name = Some(name);
+        check_source_is_open(source).await?;
+        let tags = actual.keys().chain(expected.keys());
+        let tags = tags.map(|tag| (tag.clone(), expected.get(tag).copied())).collect();
+        match target.send_tag_update(name, &UpdateTags { tags, generation }).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                let message =
+                    format!("it lacks a build of template {name}; run `sandplane cell sync`");
+                return Err(Cause::Api(ErrorCode::NotFound.with_message(message)).into());
             }
-        }
-        if let Some(name) = incomplete_name {
-            return Err(create_error(format_args!(
-                "it lacks a build of template {name}; run `sandplane cell sync`"
-            )));
+            result => _ = ignore_codes(result, &[ErrorCode::StaleEpoch])?,
         }
     }
-    Err(create_error(format_args!("the tags changed during each of {MAX_PASS_COUNT} copies")))
+    Err(create_error(format_args!(
+        "template {name} changed during each of {MAX_PASS_COUNT} copies"
+    )))
 }

@@ -97,12 +97,25 @@ impl Client {
         tag: Option<&TemplateTag>,
     ) -> Result<TemplateList, ClientError> {
         let builds = self.list_templates().await?;
-        find_build(&builds, name, tag)?;
+        if let Err(absence) = find_build(&builds, name, tag) {
+            // This may be the repeat of a call that has missed a cell.
+            let copy = self.update_tags(name, BTreeMap::new()).await;
+            return Err(copy.err().filter(ClientError::is_transient).unwrap_or(absence));
+        }
         let tags =
             builds.into_iter().filter(|build| build.name == *name).flat_map(|build| build.tags);
         let changes =
             tags.filter(|other| tag.is_none_or(|tag| tag == other)).map(|tag| (tag, None));
         self.update_tags(name, changes.collect()).await
+    }
+
+    /// Applies `request`, or gives `stale_epoch` if template `name` has changed since `request.generation`.
+    pub async fn send_tag_update(
+        &self,
+        name: &TemplateName,
+        request: &UpdateTags,
+    ) -> Result<TemplateList, ClientError> {
+        self.post_json(format!("/v1/templates/{name}/tags"), request, Latency::Store).await
     }
 
     /// Moves each of `tags` to the build with that upload id, or removes it. Repeats the update after a
@@ -116,8 +129,7 @@ impl Client {
         loop {
             let update = async {
                 let generation = self.get_template_list().await?.generation;
-                let request = UpdateTags { tags: tags.clone(), generation };
-                self.post_json(format!("/v1/templates/{name}/tags"), &request, Latency::Store).await
+                self.send_tag_update(name, &UpdateTags { tags: tags.clone(), generation }).await
             };
             attempt_count += 1;
             match update.await {

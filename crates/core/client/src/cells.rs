@@ -1,8 +1,11 @@
 //! Cells, and session ids that name one.
 
 use http::Method;
-use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName};
-use sandplane_protocol::api::{Cell, CellStep, ExportedIds, SessionCell};
+use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName, TemplateName, TenantName};
+use sandplane_protocol::api::{
+    Cell, CellMember, CellStep, ExportedIds, Removals, SessionCell, SetTenantClosed, Tenant,
+    TenantCatalog,
+};
 
 use crate::exchange::{Request, decode_json};
 use crate::failover::Latency;
@@ -24,6 +27,12 @@ impl Client {
     pub fn with_urls(&self, coordinator_urls: Vec<String>) -> Result<Self, InvalidConfig> {
         let config = ClientConfig { coordinator_urls, ..ClientConfig::clone(&self.config) };
         Self::new(self.runtime.clone(), config)
+    }
+
+    /// Like [`Self::with_urls`], for the catalog of `member`. Another cluster at its URLs refuses those requests.
+    pub fn with_member(&self, member: &CellMember) -> Result<Self, InvalidConfig> {
+        let expected_cluster = http::HeaderValue::from_str(member.cluster.as_str()).ok();
+        Ok(Self { expected_cluster, ..self.with_urls(member.urls.clone())? })
     }
 
     /// Returns a session id that names `cell` if one is given, and continues with the leading `digits`.
@@ -72,6 +81,32 @@ impl Client {
     /// Carries out one step of a cell's addition, and returns the cell once that is archived.
     pub async fn apply_cell_step(&self, step: &CellStep) -> Result<Cell, ClientError> {
         self.post_json("/v1/cell".into(), step, Latency::Store).await
+    }
+
+    /// Returns all tenants, keys and removals. A router answers for one cell.
+    pub async fn get_tenant_catalog(&self) -> Result<TenantCatalog, ClientError> {
+        self.get_json("/v1/cell/tenants".into(), &()).await
+    }
+
+    /// Closes or opens a tenant in one cell, and raises its generation there.
+    pub async fn set_tenant_closed(
+        &self,
+        name: &TenantName,
+        request: SetTenantClosed,
+    ) -> Result<Tenant, ClientError> {
+        self.post_json(format!("/v1/cell/tenants/{name}"), &request, Latency::Store).await
+    }
+
+    /// Makes the updates of the tags of template `name` void that are in transit to one cell.
+    pub async fn fence_tags(&self, name: &TemplateName) -> Result<(), ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/cell/template-fences/{name}"));
+        self.send_with_failover(&request, Latency::Store).await.map(drop)
+    }
+
+    /// Gives one cell the `removals` of another.
+    pub async fn record_removals(&self, removals: &Removals) -> Result<(), ClientError> {
+        let request = Request::new(Method::POST, "/v1/cell/removals").with_json(removals);
+        self.send_with_failover(&request, Latency::Store).await.map(drop)
     }
 
     /// Returns the used session ids that the later cell `target` takes from this one.

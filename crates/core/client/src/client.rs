@@ -29,6 +29,8 @@ pub struct Client {
     /// Index of the coordinator that is tried first: the last one that gave a final answer.
     pub(crate) preferred_index: Arc<AtomicUsize>,
     pub(crate) watched_sessions: WatchedSessions,
+    /// See [`Self::with_member`].
+    pub(crate) expected_cluster: Option<http::HeaderValue>,
 }
 
 impl Client {
@@ -46,6 +48,7 @@ impl Client {
             config: Arc::new(config),
             preferred_index: Arc::new(preferred_index.into()),
             watched_sessions: WatchedSessions::default(),
+            expected_cluster: None,
         })
     }
 

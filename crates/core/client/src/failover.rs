@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use http::Method;
 use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::CLUSTER_HEADER;
 use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, TransportError};
 use sandplane_testpoint::record_coverage;
 
@@ -114,6 +115,8 @@ impl Client {
         request: &Request,
         latency: Latency,
     ) -> Result<Response, ClientError> {
+        let mut request = request.clone();
+        request.headers.extend(self.expected_cluster.clone().map(|id| (CLUSTER_HEADER, id)));
         let send_attempt = |url, timeout| {
             let attempt = request.send(&self.runtime, url, &self.config.api_token, timeout);
             attempt.map(|result| Ok(require_success(result?)?))

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use http::Method;
 use sandplane_lifecycle::{KeyHash, TenantName};
-use sandplane_protocol::Token;
 use sandplane_protocol::api::{
     ApiKey, DeleteTenant, KeyList, KeySettings, SetTenant, Tenant, TenantList,
 };
+use sandplane_protocol::{ErrorCode, Token};
 
 use crate::exchange::{Request, decode_json};
 use crate::failover::Latency;
@@ -48,12 +48,16 @@ impl Client {
         decode_json(self.send_with_failover(&request, Latency::Store).await?)
     }
 
-    /// Deletes the tenant that has `name` now, revokes its keys, and returns it.
+    /// Deletes a tenant, revokes its keys, and returns it. A repeat gives `not_found`, once every cell has the delete.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<Tenant, ClientError> {
-        let tenant = self.get_tenant(name).await?;
+        let tenant = match self.get_tenant(name).await {
+            Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error),
+            result => result,
+        };
+        let generation = tenant.as_ref().map(|tenant| tenant.generation).unwrap_or_default();
         let request = Request::new(Method::DELETE, format!("/v1/tenants/{name}"))
-            .with_query(&DeleteTenant { generation: Some(tenant.generation) });
-        self.send_with_failover(&request, Latency::Store).await.map(|_| tenant)
+            .with_query(&DeleteTenant { generation: Some(generation) });
+        self.send_with_failover(&request, Latency::Store).await.and(tenant)
     }
 
     /// Returns the keys of `tenant`.

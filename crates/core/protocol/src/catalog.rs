@@ -142,7 +142,8 @@ pub struct UpdateTags {
     /// The `upload_id` of the build to which each tag moves, or null to remove the tag.
     #[schema(value_type = BTreeMap<String, Option<u64>>)]
     pub tags: BTreeMap<TemplateTag, Option<u64>>,
-    /// The `generation` of the list of templates, which makes a late duplicate of the request void.
+    /// The `generation` of a list of templates that followed this template's latest change, which makes a late
+    /// duplicate of the request void.
     #[schema(value_type = u64)]
     pub generation: Generation,
 }

@@ -28,7 +28,12 @@ impl ResponseFence {
     /// Fails if the VM is replaced. Otherwise the body of the result fails once it is.
     pub fn guard_response(&self, response: Response) -> Result<Response, ApiError> {
         self.require_open()?;
-        Ok(response.map(|body| Body::new(FencedBody { body, fence: self.clone() })))
+        Ok(response.map(|body| self.guard_body(body)))
+    }
+
+    /// Returns a body that fails once the fence has closed.
+    pub fn guard_body(&self, body: Body) -> Body {
+        Body::new(FencedBody { body, fence: self.clone() })
     }
 
     fn require_open(&self) -> Result<(), ApiError> {

@@ -1,5 +1,7 @@
 //! Bodies and query strings of the routes for tenants and their keys.
 
+use std::collections::BTreeSet;
+
 use sandplane_lifecycle::{KeyHash, LogIndex, PriorityClass, RollbackPolicy, TenantName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -69,13 +71,16 @@ pub struct Tenant {
     /// The tenant's name.
     #[schema(value_type = String)]
     pub name: TenantName,
-    /// Rises with every change of `quotas`.
+    /// Rises with every change of `quotas` or `is_closed`.
     #[schema(value_type = u64)]
     pub generation: LogIndex,
     /// Its limits.
     pub quotas: Quotas,
     /// What it has now.
     pub usage: Usage,
+    /// Whether it gets no new session, because its delete in a region has begun.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed: bool,
 }
 
 /// Response of `GET /v1/tenants`.
@@ -141,4 +146,40 @@ pub struct ApiKey {
 pub struct KeyList {
     /// The tenant's keys, in ascending order of hash.
     pub keys: Vec<ApiKey>,
+}
+
+/// Body of `POST /v1/cell/tenants/{name}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetTenantClosed {
+    /// The tenant's new `is_closed`.
+    pub is_closed: bool,
+    /// The tenant's `generation`, which rises even if `is_closed` stays the same.
+    #[schema(value_type = u64)]
+    pub generation: LogIndex,
+}
+
+/// What never returns. It is the body of `POST /v1/cell/removals`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Removals {
+    /// The names of deleted tenants.
+    #[schema(value_type = Vec<String>)]
+    pub tenants: BTreeSet<TenantName>,
+    /// The hashes of revoked keys.
+    #[schema(value_type = Vec<String>)]
+    pub keys: BTreeSet<KeyHash>,
+}
+
+/// Response of `GET /v1/cell/tenants`: what the cells of a region must agree on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantCatalog {
+    /// All tenants.
+    pub tenants: Vec<Tenant>,
+    /// The keys of all tenants.
+    pub keys: Vec<ApiKey>,
+    /// The deleted tenants and the revoked keys.
+    pub removals: Removals,
+    /// Whether the cluster's rules let it record a removal of something that it does not have.
+    pub records_removals: bool,
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, stream};
-use sandplane_lifecycle::{SnapshotRef, TemplateName};
+use sandplane_lifecycle::{ClusterId, SnapshotRef, TemplateName};
 
+use crate::format::keys::KeySpace;
 use crate::store::requests::Operation;
 use crate::{RestoreError, SnapshotEngine, StallError};
 
@@ -25,6 +26,16 @@ impl SnapshotEngine {
             }
         }
         Ok(uploads)
+    }
+
+    /// Returns whether `cluster`, which shares the bucket, has an object of the upload `upload_id` of template `name`.
+    pub async fn has_template_upload(
+        &self,
+        cluster: ClusterId,
+        (name, upload_id): (&TemplateName, u64),
+    ) -> Result<bool, StallError> {
+        let prefix = KeySpace { cluster }.format_upload_prefix(name, upload_id);
+        Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
     }
 
     /// Copies the upload `template` from the cluster of `source`, and verifies the copy.

@@ -9,6 +9,7 @@ use futures::future::{LocalBoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use sandplane_client::{Client, parse_base_url};
 use sandplane_lifecycle::{CellNumber, ClusterId};
+use sandplane_protocol::api::Template;
 use sandplane_router::{add_cells, synchronize_cells};
 use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine};
@@ -135,7 +136,7 @@ async fn copy_builds(
         anyhow::Ok(engine)
     };
     let (source_engine, target_engine) = (open_engine(&source).await?, open_engine(&target).await?);
-    for build in builds {
+    let copy_build = async |build: &Template| {
         print_diagnostic(format_args!(
             "Copying template {} to {}",
             build.name,
@@ -143,9 +144,15 @@ async fn copy_builds(
         ));
         let snapshot = build.to_snapshot().context("invalid manifest_hash")?;
         target_engine.copy_template_upload(&source_engine, &snapshot).await?;
-        target.register_template(&build).await?;
+        anyhow::Ok(target.register_template(build).await?)
+    };
+    // One template's failure stops no other.
+    let mut result = Ok(());
+    for build in &builds {
+        let copy = copy_build(build).await.with_context(|| format!("template {}", build.name));
+        result = result.and(copy.map(drop));
     }
-    Ok(())
+    result
 }
 
 async fn list_cells(client: &Client, format: OutputFormat) -> anyhow::Result<()> {

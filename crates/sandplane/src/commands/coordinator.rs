@@ -162,6 +162,7 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         max_requests: arguments.max_requests.min(get_connection_limit()),
         supported_rules: arguments.release.get_supported_rules()?,
     };
+    let operator_tokens = api_tokens.operator.clone();
     let store = Arc::new(S3Store::new(s3_config)?);
     let disk = Arc::new(DirectoryDisk::open(&arguments.data_dir)?);
     match (&arguments.restore, arguments.restore_cluster) {
@@ -191,6 +192,13 @@ pub(crate) async fn run_coordinator(arguments: CoordinatorArguments) -> anyhow::
         config.replica.restart_proof = file.take_proof()?;
     }
     let coordinator = Coordinator::start(config, process.get_runtime(), disk, store).await?;
+    let (runtime, replica) = (process.get_runtime(), coordinator.clone());
+    let read_leader_state = move || replica.is_leader().then(|| replica.read_state(Clone::clone));
+    let _convergence = runtime.spawn(sandplane_router::follow_first_cell(
+        runtime.clone(),
+        operator_tokens,
+        read_leader_state,
+    ));
     let failure = async { coordinator.wait_for_failure().await.into() };
     let shut_down = async {
         if let Some((proof, file)) = coordinator.shut_down().await.zip(proof_file) {

@@ -4,8 +4,9 @@ use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use sandplane_client::Client;
-use sandplane_lifecycle::{LogIndex, PriorityClass, RollbackPolicy, TenantName};
+use sandplane_lifecycle::{KeyHash, LogIndex, PriorityClass, RollbackPolicy, TenantName};
 use sandplane_local_cluster::generate_secret;
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     API_KEY_BYTES, ApiKey, KeySettings, Quotas, SetTenant, Tenant, hash_api_key,
 };
@@ -48,7 +49,7 @@ enum TenantCommand {
     List,
     /// Show the usage and the quotas of the token's tenant
     Usage,
-    /// Delete a tenant that has no session, snapshot or template, and revoke its keys
+    /// Delete a tenant that has no session, snapshot or template, and revoke its keys; its name is not used again
     Delete {
         /// The tenant
         name: TenantName,
@@ -175,17 +176,39 @@ pub(crate) async fn run_tenant_command(arguments: TenantArguments) -> anyhow::Re
             return format.print_result(&list, format_keys(&list.keys));
         }
         TenantCommand::RevokeKey { name, hash } => {
-            let key = find_key(&client, &name, &hash).await?;
-            client.revoke_key(&name, &key.hash).await?;
-            format.print_result(&key, format_args!("revoked key {:.SHORT_HASH_LENGTH$}", key.hash))
+            let (hash, settings) = find_key(&client, &name, &hash).await?;
+            client.revoke_key(&name, &hash).await?;
+            let key = json!({ "hash": hash, "tenant": name, "settings": settings });
+            format.print_result(&key, format_args!("revoked key {hash:.SHORT_HASH_LENGTH$}"))
         }
     };
     printed.context(RequestApplied)
 }
 
-async fn find_key(client: &Client, tenant: &TenantName, prefix: &str) -> anyhow::Result<ApiKey> {
-    let mut keys = client.list_keys(tenant).await?.keys;
-    keys.retain(|key| key.hash.as_str().starts_with(&prefix.to_ascii_lowercase()));
+/// Returns the key whose hash begins with `prefix`. It also finds a revoked one, which has no settings, so that a
+/// repeat finishes a revocation that has missed a cell.
+async fn find_key(
+    client: &Client,
+    tenant: &TenantName,
+    prefix: &str,
+) -> anyhow::Result<(KeyHash, Option<KeySettings>)> {
+    let prefix = prefix.to_ascii_lowercase();
+    let has_prefix = |(hash, _): &(KeyHash, _)| hash.as_str().starts_with(&prefix);
+    let keys = client.list_keys(tenant).await?.keys.into_iter();
+    let mut keys =
+        Vec::from_iter(keys.map(|key| (key.hash, Some(key.settings))).filter(has_prefix));
+    if keys.is_empty() && prefix.len() >= SHORT_HASH_LENGTH {
+        let revoked_hashes = match client.get_tenant_catalog().await {
+            // The previous release lists no revoked keys, but accepts a whole hash.
+            Err(error)
+                if matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::Misdirected)) =>
+            {
+                prefix.parse().into_iter().collect()
+            }
+            result => result?.removals.keys,
+        };
+        keys.extend(revoked_hashes.into_iter().map(|hash| (hash, None)).filter(has_prefix));
+    }
     match <[_; 1]>::try_from(keys) {
         Ok([key]) => Ok(key),
         Err(keys) => bail!("tenant {tenant} has {} keys with such a hash; expected 1", keys.len()),

@@ -35,6 +35,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = if HAS_PLANTED_BUGS { CATALOG } else { &
 const ADOPTION_TEST: &str = "core/lifecycle/tests/machines/recovery/adoption.rs";
 const ANSWERS_TEST: &str = "testing/sim/tests/recovery/answers.rs";
 const CELLS_TEST: &str = "control/router/tests/region/uniqueness.rs";
+const REGION_CATALOG_TEST: &str = "control/router/tests/region/catalog.rs";
 const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const EXPIRY_TEST: &str = "core/lifecycle/tests/machines/expiry.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
@@ -252,6 +253,13 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r41_qualified_path_is_trusted", Isolation, "foreign_name_resolved", 100),
     expect_swarm("r41_resume_ignores_quota", Isolation, "quota_exceeded", 200),
     expect_swarm("r41_stale_replica_accepts_key", Isolation, "revoked_key_accepted", 400),
+    expect_test("r41_cell_never_catches_up", REGION_CATALOG_TEST),
+    expect_test("r41_delete_skips_closing", REGION_CATALOG_TEST),
+    expect_test("r41_forgets_unknown_key", REGION_CATALOG_TEST),
+    expect_test("r41_imported_cell_accepts_keys", REGION_CATALOG_TEST),
+    expect_test("r41_late_quota_copy_applies", REGION_CATALOG_TEST),
+    expect_test("r41_late_tag_copy_applies", REGION_CATALOG_TEST),
+    expect_test("r41_tenant_name_is_reused", REGION_CATALOG_TEST),
     expect_test("r37_import_keeps_policies", EXPIRY_TEST),
     expect_swarm("r42_early_eviction_is_timeout", P2, "expired_while_in_use", 600),
     expect_swarm("r42_evict_keeps_timeout", P2, "cancelled_timeout_deleted", 200),

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
-use sandplane_lifecycle::{ApiKey, KeyHash, TENANT_SEPARATOR, TenantName};
+use sandplane_lifecycle::{ApiKey, KeyHash, Refusal, TENANT_SEPARATOR, TenantName};
 use sandplane_protocol::api::hash_api_key;
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
 use sandplane_runtime::{Request, Response};
 use sandplane_testpoint::is_bug_planted;
 
+use super::conversions::to_api_error;
 use crate::CoordinatorConfig;
 use crate::controllers::recovery::read_recovered_state;
 use crate::node::Node;
@@ -99,8 +101,7 @@ impl Principal {
             None => {
                 node.check_caught_up()?;
                 let _permit = node.admission.key_lookups.admit_request()?;
-                let state = read_recovered_state(node).await?;
-                state.get_key(&hash).cloned().ok_or_else(reject_token)?
+                read_key(node, &hash).await?
             }
         };
         Ok(Self { role: Role::Client, tenant: Some(key.tenant.clone()), key: Some((hash, key)) })
@@ -112,8 +113,23 @@ impl Principal {
         if is_bug_planted("r41_stale_replica_accepts_key") {
             return Ok(());
         }
-        read_recovered_state(node).await?.get_key(hash).map(drop).ok_or_else(reject_token)
+        read_key(node, hash).await.map(drop)
     }
+
+    /// Returns a fence that closes once this replica has applied the revocation of its key, if it has one.
+    pub(super) fn create_key_fence(&self, node: &Arc<Node>) -> Option<ResponseFence> {
+        let (node, hash) = (node.clone(), self.key.as_ref()?.0.clone());
+        Some(ResponseFence::new(move || node.read(|state| state.get_key(&hash).is_none())))
+    }
+}
+
+/// Reads a key with a quorum.
+async fn read_key(node: &Node, hash: &KeyHash) -> Result<Arc<ApiKey>, ApiError> {
+    let state = read_recovered_state(node).await?;
+    if state.is_awaiting_region() && !is_bug_planted("r41_imported_cell_accepts_keys") {
+        return Err(to_api_error(Refusal::AwaitingRegion));
+    }
+    state.get_key(hash).cloned().ok_or_else(reject_token)
 }
 
 fn find_role(config: &CoordinatorConfig, presented: &str) -> Option<Role> {

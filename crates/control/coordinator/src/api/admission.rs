@@ -8,12 +8,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{MatchedPath, State};
 use axum::middleware::Next;
 use http_body_util::BodyExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use sandplane_lifecycle::{PriorityClass, SessionId};
+use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, RequestLimit};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::is_bug_planted;
@@ -139,6 +141,10 @@ pub(super) async fn require_permit(
         waiter: None,
         is_class_busy: class.limit.is_half_exceeded(),
     };
+    let key_fence = principal.create_key_fence(node);
+    if let Some(fence) = &key_fence {
+        request = confine_body(request, fence).await?;
+    }
     // The check of a key waits for a quorum read, behind the backlog. A refusal must not.
     let open_command = (class.is_resume && principal.key.is_some())
         .then(|| node.backlog.admit_command(CommandKind::Resume, false, node.runtime.now()))
@@ -146,7 +152,24 @@ pub(super) async fn require_permit(
         .inspect_err(|_| _ = node.resume_times.failure_count.inc())?;
     principal.confirm_key(node).await?;
     drop(open_command);
-    Ok(REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await)
+    let response =
+        REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await;
+    // The response can show a later state than the check did, such as the binding of a later epoch.
+    if key_fence.is_some_and(|fence| !fence.is_open()) {
+        return Err(ErrorCode::Unavailable.with_message("the key was revoked during the request"));
+    }
+    Ok(response)
+}
+
+/// Keeps the sender of `request` from holding back its body until after its key's revocation. A JSON body is read
+/// before the key is confirmed. One for a guest is a stream, which ends once `key_fence` has closed.
+async fn confine_body(request: Request, key_fence: &ResponseFence) -> Result<Request, ApiError> {
+    let route = request.extensions().get::<MatchedPath>();
+    if route.is_some_and(|route| route.as_str().contains("/guest/")) {
+        return Ok(request.map(|body| key_fence.guard_body(body)));
+    }
+    let (head, body) = request.into_parts();
+    Ok(Request::from_parts(head, read_body(body, MAX_JSON_BYTES).await?.into()))
 }
 
 /// Runs one item of a batch request like a request of its own, except that it waits for its permit.

@@ -35,6 +35,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::InvalidState(_)
         | Refusal::NotMigratable(_)
         | Refusal::TenantInUse(_)
+        | Refusal::TenantDeleted(_)
         | Refusal::CellConflict(_)
         | Refusal::EpochAlarm
         | Refusal::LogLost
@@ -51,6 +52,7 @@ pub(crate) fn to_api_error(refusal: Refusal) -> ApiError {
         | Refusal::AwaitingVm(_)
         | Refusal::AwaitingFormerLeases
         | Refusal::AwaitingRegion
+        | Refusal::TenantClosed(_)
         | Refusal::SnapshotNameFenced
         | Refusal::AwaitingVerification
         | Refusal::Recovering => ErrorCode::Unavailable,

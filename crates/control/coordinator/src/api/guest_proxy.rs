@@ -131,11 +131,14 @@ async fn wait_for_migration(node: &Node, previous: &api::Session) -> Option<api:
         .then_some(session)
 }
 
-/// Returns a fence that closes once this replica has applied a rollback beyond `rollback_count`.
+/// Returns a fence that closes once this replica has applied a rollback beyond `rollback_count`, or the
+/// revocation of the request's key.
 fn create_fence(node: Arc<Node>, id: SessionId, rollback_count: u64) -> ResponseFence {
+    let key_fence = super::scope::create_key_fence(&node);
     ResponseFence::new(move || {
         let session = node.read(|state| state.get_session(&id));
         session.is_some_and(|session| session.rollback_count() > rollback_count)
+            || key_fence.as_ref().is_some_and(|fence| !fence.is_open())
     })
 }
 

@@ -25,6 +25,7 @@ mod sessions;
 mod settings;
 mod snapshots;
 mod store;
+mod tenant_copies;
 mod tenants;
 mod uploads;
 mod verification;
@@ -72,6 +73,8 @@ use crate::node::Node;
         tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
         cells::get_cell, cells::apply_step, cells::export_ids, cells::locate_session,
         cells::get_name_fence, cells::advance_name_fence,
+        tenant_copies::get_tenant_catalog, tenant_copies::set_tenant_closed, tenant_copies::record_removals,
+        tenant_copies::fence_tags,
     )
 )]
 struct ApiDocument;
@@ -126,6 +129,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             post(cluster::update_tags)
                 .route_layer(admit(Role::TemplateOwner, &admission.session_requests)),
         )
+        .route(
+            "/v1/cell/template-fences/{name}",
+            post(tenant_copies::fence_tags)
+                .route_layer(admit(Role::TemplateOwner, &admission.session_requests)),
+        )
         // Routers probe it, also during an overload.
         .route("/v1/cell", get(cells::get_cell).route_layer(require(Role::Client)))
         .route("/openapi.json", get(get_api_document).route_layer(require(Role::Client)));
@@ -151,6 +159,9 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/templates", post(cluster::add_template))
         .route("/v1/cell", post(cells::apply_step))
         .route("/v1/cell/exports/{number}", get(cells::export_ids))
+        .route("/v1/cell/tenants", get(tenant_copies::get_tenant_catalog))
+        .route("/v1/cell/tenants/{name}", post(tenant_copies::set_tenant_closed))
+        .route("/v1/cell/removals", post(tenant_copies::record_removals))
         .route("/v1/tenants", get(tenants::list_tenants))
         .route(
             "/v1/tenants/{name}",

@@ -10,6 +10,7 @@ use axum::Router;
 use http::Uri;
 use percent_encoding::percent_decode_str;
 use sandplane_lifecycle::{ApiKey, ScopedName, TENANT_SEPARATOR, TenantName};
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
 use sandplane_runtime::Request;
 use sandplane_testpoint::is_bug_planted;
@@ -94,6 +95,11 @@ pub(super) fn get_tenant() -> Option<TenantName> {
 /// Returns the key of the calling request.
 pub(super) fn get_key() -> Option<Arc<ApiKey>> {
     PRINCIPAL.with(|principal| principal.key.as_ref().map(|(_, key)| key.clone()))
+}
+
+/// See [`Principal::create_key_fence`].
+pub(super) fn create_key_fence(node: &Arc<Node>) -> Option<ResponseFence> {
+    PRINCIPAL.with(|principal| principal.create_key_fence(node))
 }
 
 /// Returns the stored form of the calling request's `name`, or `not_found` for another tenant's.

@@ -14,13 +14,22 @@ use super::{commit, scope};
 use crate::controllers::recovery::read_recovered_state;
 use crate::node::Node;
 
-fn describe_tenant(state: &ClusterState, name: TenantName) -> Result<api::Tenant, ApiError> {
+pub(super) fn describe_tenant(
+    state: &ClusterState,
+    name: TenantName,
+) -> Result<api::Tenant, ApiError> {
     let tenant = state.require_tenant(&name).map_err(to_api_error)?;
     let (quotas, usage) = (tenant.quotas.into(), state.get_usage(&name).into());
-    Ok(api::Tenant { name, generation: tenant.generation, quotas, usage })
+    Ok(api::Tenant {
+        name,
+        generation: tenant.generation,
+        quotas,
+        usage,
+        is_closed: tenant.is_closed,
+    })
 }
 
-fn describe_key(hash: &KeyHash, key: &ApiKey) -> api::ApiKey {
+pub(super) fn describe_key(hash: &KeyHash, key: &ApiKey) -> api::ApiKey {
     let ApiKey { tenant, description, is_gateway, priority, rollback_policy } = key.clone();
     let settings = api::KeySettings { description, is_gateway, priority, rollback_policy };
     api::ApiKey { hash: hash.clone(), tenant, settings }
@@ -77,7 +86,10 @@ pub(super) async fn set_tenant(
     Checked(Path(name)): Checked<Path<TenantName>>,
     JsonBody(request): JsonBody<api::SetTenant>,
 ) -> Result<(StatusCode, Json<api::Tenant>), ApiError> {
-    let current = read_recovered_state(&node).await?.require_tenant(&name).unwrap_or_default();
+    let state = read_recovered_state(&node).await?;
+    state.check_tenant_remains(&name).map_err(to_api_error)?;
+    let current = state.require_tenant(&name).unwrap_or_default();
+    drop(state);
     let generation = request.generation.unwrap_or(current.generation);
     let command = TenantCommand::Set(name.clone(), generation, request.quotas.into());
     let is_new = commit(&node, command).await?.is_new;
@@ -87,7 +99,7 @@ pub(super) async fn set_tenant(
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(tenant)))
 }
 
-/// Delete a tenant that has no session, snapshot or template, and revoke its keys.
+/// Delete a tenant that has no session, snapshot or template, and revoke its keys. Its name is not used again.
 #[utoipa::path(
     delete, path = "/v1/tenants/{name}", params(("name" = String, Path), api::DeleteTenant),
     responses((status = 204, description = "The tenant does not exist"), (status = "default", description = "Error", body = ApiError))

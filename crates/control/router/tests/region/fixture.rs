@@ -12,15 +12,19 @@ use sandplane_consensus::ReplicaConfig;
 use sandplane_coordinator::{
     ApiTokens, Coordinator, CoordinatorConfig, RecoveryOptions, create_empty_backup,
 };
-use sandplane_lifecycle::{ClusterState, HostState, SessionId};
+use sandplane_lifecycle::{ClusterState, HostState, SessionId, SnapshotOrigin, VmSize};
 use sandplane_load::{FleetConfig, SyntheticFleet};
 use sandplane_protocol::Token;
-use sandplane_protocol::api::CreateSession;
-use sandplane_router::{AdditionError, RouterConfig, add_cells, create_router, synchronize_cells};
+use sandplane_protocol::api::{CreateSession, Template};
+use sandplane_router::{
+    AdditionError, RouterConfig, add_cells, create_router, follow_first_cell, synchronize_cells,
+};
 use sandplane_runtime::Runtime;
 use sandplane_runtime_sim::{
     Machine, MachineConfig, Process, SimStore, Simulation, StoreConfig, World,
 };
+use sandplane_snapshot::{EngineConfig, ImageCapture, SnapshotEngine, UploadRequest};
+use sandplane_vm::Geometry;
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const MAX_CELL_REQUESTS: usize = 32;
@@ -108,6 +112,11 @@ impl Cluster {
         let coordinator =
             runtime.spawn(Coordinator::start(config, runtime.clone(), disk, store)).await.unwrap();
         process.serve(&urls[index], coordinator.router());
+        let replica = coordinator.clone();
+        let read_leader_state =
+            move || replica.is_leader().then(|| replica.read_state(Clone::clone));
+        let tokens = create_token("api").into();
+        runtime.spawn_detached(follow_first_cell(runtime.clone(), tokens, read_leader_state));
         self.replicas.borrow_mut()[index] = Some((process, coordinator));
     }
 
@@ -225,6 +234,43 @@ impl Fixture {
 
     pub(crate) async fn synchronize(&self) -> Result<(), AdditionError> {
         synchronize_cells(&self.clusters[0].client, &|_, _| async { Ok(()) }.boxed_local()).await
+    }
+
+    /// Registers an empty build of template `name` in every cluster, with a tag that is named after `upload_id`.
+    pub(crate) async fn add_build(&self, name: &str, upload_id: u64) {
+        let process = self.world.start_process(&format!("builder-{name}-{upload_id}"));
+        let (runtime, size) = (process.runtime(), VmSize { memory_bytes: 4096, disk_bytes: 4096 });
+        for cluster in &self.clusters {
+            let (store, status) = (
+                cluster.store.connect(process.machine()),
+                cluster.client.get_cluster().await.unwrap(),
+            );
+            let engine =
+                SnapshotEngine::new(runtime.clone(), store, status.id, EngineConfig::default());
+            engine.set_store_id(status.store_id.unwrap());
+            let capture = ImageCapture::open(
+                runtime.clone(),
+                Geometry { size, page_bytes: 4096 },
+                None,
+                None,
+            )
+            .unwrap();
+            let request = UploadRequest {
+                origin: SnapshotOrigin::Template {
+                    name: name.parse().unwrap(),
+                    upload_id,
+                    platform: None,
+                },
+                capture: Arc::new(capture),
+                parent: None,
+                template: None,
+                reuse_stored_packs: false,
+            };
+            let build =
+                Template::from_snapshot(&engine.upload(request).await.unwrap(), size).unwrap();
+            let tags = [format!("v{upload_id}").parse().unwrap()].into();
+            cluster.client.register_template(&Template { tags, ..build }).await.unwrap();
+        }
     }
 
     /// Starts a router that knows only the cluster at `index`, and returns it with a client of it.

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure of the fixture fails the test")]
 
+mod catalog;
 mod fixture;
 mod names;
 mod routing;

@@ -230,6 +230,14 @@ pub enum Refusal {
     #[error("{0}")]
     #[tag(706)]
     QuotaExceeded(String),
+    /// The name cannot be given to a new tenant.
+    #[error("tenant {0} was deleted, and its name cannot be used again")]
+    #[tag(707)]
+    TenantDeleted(TenantName),
+    /// The tenant gets no new session.
+    #[error("tenant {0} is being deleted; if this lasts, repeat `sandplane tenant delete`")]
+    #[tag(708)]
+    TenantClosed(TenantName),
     /// The id belongs to the first cell, and the command was sent to the second.
     #[error(
         "session id {0} belongs to cell {1}, but this is cell {2}; send a create through the router, \

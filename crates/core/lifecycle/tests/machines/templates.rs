@@ -96,3 +96,53 @@ fn build_is_removed_only_while_it_has_neither_a_tag_nor_a_session() {
     let refusal = fixture.assert_no_effect(update_tag(&fixture, "default", Some(2)));
     assert_eq!(refusal, Err(Refusal::UnknownBuild(parse_name("base"), 2)));
 }
+
+#[test]
+fn change_of_another_template_voids_an_update_only_before_version_6() {
+    for (version, is_accepted) in [(RulesVersion::Version5, false), (RulesVersion::Version6, true)]
+    {
+        let mut fixture = Fixture::with_rules(RulesVersion::Version5);
+        fixture.commit(add_build(1, "default"));
+        let outdated_update = update_tag(&fixture, "default", None);
+        fixture.commit(add_build(2, "next"));
+        fixture.commit(Command::UpgradeRules(version));
+        let update = update_tag(&fixture, "next", Some(1));
+        let (generation, mut build) = (fixture.state.get_tag_generation(), create_build(3));
+        build.name = parse_name("other");
+        build.snapshot.origin =
+            SnapshotOrigin::Template { name: build.name.clone(), upload_id: 3, platform: None };
+        fixture.commit(CatalogCommand::AddBuild(build, [parse_name("default")].into()));
+        assert!(fixture.state.get_tag_generation() > generation);
+        assert!(fixture.assert_no_effect(outdated_update).is_err());
+        assert_eq!(fixture.apply(update.clone()).is_ok(), is_accepted);
+        assert!(fixture.assert_no_effect(update).is_err());
+    }
+}
+
+#[test]
+fn name_of_a_deleted_tenant_is_refused_for_good_or_while_its_build_remains() {
+    for version in [RulesVersion::Version5, RulesVersion::Version6] {
+        let mut fixture = Fixture::with_rules(version);
+        let (tenant, name): (TenantName, TemplateName) =
+            (parse_name("acme"), parse_name("acme~app"));
+        let create = TenantCommand::Set(tenant.clone(), LogIndex(0), Quotas::default());
+        let generation = fixture.commit(create.clone()).index;
+        let mut build = Template { name: name.clone(), ..create_build(1) };
+        build.snapshot.origin =
+            SnapshotOrigin::Template { name: name.clone(), upload_id: 1, platform: None };
+        fixture.commit(CatalogCommand::AddBuild(build, [parse_name("default")].into()));
+        let changes = [(parse_name("default"), None)].into();
+        fixture.commit(CatalogCommand::UpdateTags(
+            name,
+            fixture.state.get_tag_generation(),
+            changes,
+        ));
+        fixture.commit(TenantCommand::Delete(tenant.clone(), generation));
+        let refusal = Refusal::TenantDeleted(tenant.clone());
+        assert_eq!(fixture.state.check_tenant_remains(&tenant), Err(refusal.clone()));
+        assert_eq!(
+            fixture.apply(create).err(),
+            (version == RulesVersion::Version6).then_some(refusal)
+        );
+    }
+}

@@ -177,9 +177,13 @@ impl KeySpace {
                 format!("{}{id}/", self.format_session_prefix(session))
             }
             SnapshotOrigin::Template { name, upload_id, .. } => {
-                format!("{}{upload_id:016x}/", self.format_template_prefix(name))
+                self.format_upload_prefix(name, *upload_id)
             }
         }
+    }
+
+    pub(crate) fn format_upload_prefix(&self, name: &TemplateName, upload_id: u64) -> String {
+        format!("{}{upload_id:016x}/", self.format_template_prefix(name))
     }
 
     pub(crate) fn format_manifest_key(&self, snapshot: &SnapshotRef) -> String {

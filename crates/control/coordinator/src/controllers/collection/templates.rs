@@ -3,6 +3,9 @@
 //! Nothing distinguishes a failed build from a paused one. An upload that has stopped growing is therefore
 //! first abandoned in the log, which makes its registration fail. So is that of a removed build. Both need
 //! the whole log.
+//!
+//! A later cell of a region abandons nothing that the first cell still has, because a tag can move to it, or its
+//! copy can be repeated.
 
 use std::time::Duration;
 
@@ -56,10 +59,16 @@ impl Collector<'_> {
         keys: &[String],
         has_stopped: bool,
     ) -> Result<(), CollectionError> {
-        let is_collectable = self.node.read(|state| {
-            state.is_upload_abandoned(name, *upload_id)
-                || (has_stopped && state.find_build(name, *upload_id).is_none())
+        let (is_abandoned, is_registered) = self.node.read(|state| {
+            (
+                state.is_upload_abandoned(name, *upload_id),
+                state.find_build(name, *upload_id).is_some(),
+            )
         });
+        let is_collectable = is_abandoned
+            || (has_stopped
+                && !is_registered
+                && !self.is_in_first_cell((name, *upload_id)).await?);
         if is_collectable && self.node.has_whole_log() {
             // A repeat changes nothing, and returns once the abandonment is archived (R29).
             self.node.propose(CatalogCommand::AbandonUpload(name.clone(), *upload_id)).await??;
@@ -67,6 +76,17 @@ impl Collector<'_> {
             self.engine.delete_template_upload(keys).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether this is a later cell, and the first one has objects of `upload`.
+    async fn is_in_first_cell(
+        &self,
+        upload: (&TemplateName, u64),
+    ) -> Result<bool, CollectionError> {
+        match self.node.read(|state| state.get_catalog_source().cloned()) {
+            Some(first) => Ok(self.engine.has_template_upload(first, upload).await?),
+            None => Ok(false),
+        }
     }
 
     /// As the leader, removes the builds that have no tag and no user, and deletes their objects. The sweep
@@ -87,9 +107,14 @@ impl Collector<'_> {
     async fn remove_unused_builds(&self) -> Result<(), CollectionError> {
         let state = self.node.read(Clone::clone);
         let (generation, counter_floor) = (state.get_tag_generation(), state.get_counter_floor());
-        let names: Vec<_> =
-            state.list_unused_builds().into_iter().map(|build| build.name.clone()).collect();
+        let builds: Vec<_> = state.list_unused_builds().into_iter().cloned().collect();
         drop(state);
+        let mut names = Vec::new();
+        for build in builds {
+            if !self.is_in_first_cell(build.get_upload()).await? {
+                names.push(build.name);
+            }
+        }
         if names.is_empty() {
             return Ok(());
         }

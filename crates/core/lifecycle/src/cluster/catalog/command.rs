@@ -83,6 +83,9 @@ pub enum CatalogCommand {
         #[tag(3)]
         counter_floor: u64,
     },
+    /// Makes each [`Self::UpdateTags`] of a template void that names an earlier tag generation.
+    #[tag(12)]
+    FenceTags(TemplateName),
 }
 
 impl CatalogCommand {
@@ -105,6 +108,10 @@ impl CatalogCommand {
             Self::AddBuild(build, tags) => transaction.add_build(build, tags),
             Self::UpdateTags(name, generation, changes) => {
                 transaction.update_tags(name, generation, changes)
+            }
+            Self::FenceTags(name) => {
+                transaction.fence_tags(name);
+                Ok(())
             }
             Self::RemoveBuild { name, generation, counter_floor } => {
                 transaction.remove_build(&name, generation, counter_floor)

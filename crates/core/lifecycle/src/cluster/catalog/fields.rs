@@ -36,6 +36,12 @@ pub(crate) struct ClusterFields {
     /// Rises with every change of `tags`.
     #[tag(7)]
     pub(super) tag_generation: Generation,
+    /// The `tag_generation` of each template's latest change since [`crate::RulesVersion::Version6`].
+    #[tag(8)]
+    pub(super) template_generations: OrdMap<TemplateName, Generation>,
+    /// The `tag_generation` before the first of those changes. It stands for that of every other template.
+    #[tag(9)]
+    pub(super) base_generation: Generation,
 }
 
 /// Part of a session's record.

@@ -103,9 +103,23 @@ impl ClusterState {
         }
     }
 
-    fn check_tag_generation(&self, expected: Generation) -> Result<(), Refusal> {
+    /// Returns the earliest tag generation since which template `name` is known to be unchanged.
+    fn get_template_generation(&self, name: &TemplateName) -> Generation {
+        let catalog = &self.catalog;
+        if catalog.template_generations.is_empty() {
+            return catalog.tag_generation;
+        }
+        catalog.template_generations.get(name).copied().unwrap_or(catalog.base_generation)
+    }
+
+    /// Refuses `expected` unless it is from `oldest` to the current tag generation.
+    fn check_tag_generation(
+        &self,
+        expected: Generation,
+        oldest: Generation,
+    ) -> Result<(), Refusal> {
         let current = self.get_tag_generation();
-        if expected == current {
+        if (oldest..=current).contains(&expected) {
             Ok(())
         } else {
             Err(Refusal::StaleGeneration { expected, current })
@@ -169,7 +183,7 @@ impl Transaction<'_> {
         generation: Generation,
         changes: BTreeMap<TemplateTag, Option<u64>>,
     ) -> Result<(), Refusal> {
-        self.state.check_tag_generation(generation)?;
+        self.state.check_tag_generation(generation, self.state.get_template_generation(&name))?;
         self.state.require_tenant(&name.get_tenant())?;
         let mut tags = self.state.get_tags(&name);
         for (tag, upload_id) in changes {
@@ -194,10 +208,36 @@ impl Transaction<'_> {
                 tags.len()
             )));
         }
-        let catalog = &mut self.state.catalog;
-        catalog.tags.insert(name, tags);
-        catalog.tag_generation = catalog.tag_generation.next();
+        self.state.catalog.tags.insert(name.clone(), tags);
+        self.advance_tag_generation(name);
         Ok(())
+    }
+
+    pub(super) fn fence_tags(&mut self, name: TemplateName) {
+        // Without a build no tag can be set, and a name that has none must not take space.
+        if self.state.templates().any(|build| *build.get_upload().0 == name)
+            && !is_bug_planted("r41_late_tag_copy_applies")
+        {
+            self.advance_tag_generation(name);
+        }
+    }
+
+    pub(crate) fn remove_all_tags(&mut self, name: TemplateName) {
+        self.state.catalog.tags.insert(name.clone(), Tags::new());
+        self.advance_tag_generation(name);
+    }
+
+    fn advance_tag_generation(&mut self, name: TemplateName) {
+        let has_version6_rules = self.state.has_version6_rules();
+        let catalog = &mut self.state.catalog;
+        let previous = catalog.tag_generation;
+        catalog.tag_generation = previous.next();
+        if has_version6_rules {
+            if catalog.template_generations.is_empty() {
+                catalog.base_generation = previous;
+            }
+            catalog.template_generations.insert(name, catalog.tag_generation);
+        }
     }
 
     /// Removes the build `name`, which was unused at `generation` and `counter_floor`.
@@ -207,7 +247,7 @@ impl Transaction<'_> {
         generation: Generation,
         counter_floor: u64,
     ) -> Result<(), Refusal> {
-        self.state.check_tag_generation(generation)?;
+        self.state.check_tag_generation(generation, self.state.get_tag_generation())?;
         // A recovery can bring back a session whose delete was not archived.
         if counter_floor != self.state.counter_floor {
             return Err(Refusal::StaleObservation);

@@ -151,6 +151,18 @@ impl ClusterState {
             && self.list_pending_imports().is_empty()
     }
 
+    /// Returns whether it is reserved for a region or imported into one, and has yet to receive the region's cells.
+    /// Until then it can lack keys and revocations.
+    pub fn is_awaiting_region(&self) -> bool {
+        self.cell.region_id.is_some()
+            && (self.cell.is_region_unconfirmed || self.get_cell_number().is_none())
+    }
+
+    /// Returns the cluster of the first cell of its region, unless that is this one.
+    pub fn get_catalog_source(&self) -> Option<&ClusterId> {
+        self.get_region_id().filter(|&first| Some(first) != self.id())
+    }
+
     /// Returns whether it can have sessions whose ids a later cell owns.
     pub fn may_hold_foreign_ids(&self) -> bool {
         self.cell.may_hold_foreign_ids

@@ -22,6 +22,12 @@ pub enum TenantCommand {
     /// Revokes a key of this tenant for good.
     #[tag(4)]
     RevokeKey(TenantName, KeyHash),
+    /// Sets [`crate::Tenant::is_closed`] at this generation, which rises even if the value is the same.
+    #[tag(5)]
+    SetClosed(TenantName, LogIndex, bool),
+    /// Records the tenants that another cell has deleted, and the keys that it has revoked.
+    #[tag(6)]
+    RecordRemovals(Vec<TenantName>, Vec<KeyHash>),
 }
 
 impl TenantCommand {
@@ -31,6 +37,13 @@ impl TenantCommand {
             Self::Delete(name, generation) => transaction.delete_tenant(&name, generation),
             Self::AddKey(hash, key) => transaction.add_key(hash, key),
             Self::RevokeKey(tenant, hash) => transaction.revoke_key(&tenant, hash),
+            Self::SetClosed(name, generation, is_closed) => {
+                transaction.set_tenant_closed(name, generation, is_closed)
+            }
+            Self::RecordRemovals(tenants, keys) => {
+                transaction.record_removals(&tenants, keys);
+                Ok(())
+            }
         }
     }
 }

@@ -2,11 +2,12 @@
 
 pub(crate) mod command;
 pub(crate) mod keys;
+mod removals;
 pub(crate) mod usage;
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use sandplane_encoding::Numbered;
 
 use self::keys::ApiKey;
@@ -26,6 +27,9 @@ pub(crate) struct ClusterFields {
     /// A revoked key stays as `None`, so that no late duplicate adds it again.
     #[tag(2)]
     keys: OrdMap<KeyHash, Option<Arc<ApiKey>>>,
+    /// The names of the tenants that were deleted since [`crate::RulesVersion::Version6`].
+    #[tag(3)]
+    deleted_tenants: OrdSet<TenantName>,
 }
 
 /// The settings of a tenant.
@@ -37,6 +41,9 @@ pub struct Tenant {
     /// The log index of its latest change, or 0.
     #[tag(2)]
     pub generation: LogIndex,
+    /// Whether it gets no new session, because a router is about to delete it in all cells.
+    #[tag(3)]
+    pub is_closed: bool,
 }
 
 impl Session {
@@ -112,37 +119,17 @@ impl Transaction<'_> {
             return Ok(());
         }
         match current {
+            None if self.state.tenant.deleted_tenants.contains(&name) => {
+                return Err(Refusal::TenantDeleted(name));
+            }
             None if generation != LogIndex(0) => return Err(Refusal::UnknownTenant(name)),
             Some(tenant) if tenant.generation != generation => {
                 return Err(Refusal::StaleTenant(name, tenant.generation));
             }
             _ => {}
         }
-        self.state.tenant.tenants.insert(name, Tenant { quotas, generation: self.accepted.index });
-        Ok(())
-    }
-
-    /// Accepts a repeat. A later tenant of this name must find nothing of this one.
-    fn delete_tenant(&mut self, name: &TenantName, generation: LogIndex) -> Result<(), Refusal> {
-        if name.is_default() {
-            return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
-        }
-        let Ok(tenant) = self.state.require_tenant(name) else { return Ok(()) };
-        if tenant.generation != generation {
-            return Err(Refusal::StaleTenant(name.clone(), tenant.generation));
-        }
-        let state = &*self.state;
-        let has_template = state.templates().any(|build| {
-            build.get_upload().0.get_tenant() == *name && !state.list_build_tags(build).is_empty()
-        });
-        if has_template || state.get_usage(name) != Default::default() {
-            return Err(Refusal::TenantInUse(name.clone()));
-        }
-        let keys = self.state.list_keys().filter(|(_, key)| key.tenant == *name);
-        for hash in Vec::from_iter(keys.map(|(hash, _)| hash.clone())) {
-            self.state.tenant.keys.insert(hash, None);
-        }
-        self.state.tenant.tenants.remove(name);
+        let tenant = Tenant { quotas, generation: self.index(), ..current.unwrap_or_default() };
+        self.state.tenant.tenants.insert(name, tenant);
         Ok(())
     }
 }

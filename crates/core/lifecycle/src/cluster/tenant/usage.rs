@@ -5,6 +5,7 @@ use imbl::OrdMap;
 use sandplane_encoding::Numbered;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
+use super::Tenant;
 use crate::{ClusterState, Refusal, ScopedName, Session, SessionId, SessionState, TenantName};
 
 /// Limits on the fields of [`Usage`]. `None` is unlimited.
@@ -138,7 +139,11 @@ impl ClusterState {
     /// a lowered quota stays.
     pub(crate) fn check_quotas(&self, session: &SessionId, increase: Usage) -> Result<(), Refusal> {
         let tenant = session.get_tenant();
-        let (quotas, usage) = (self.require_tenant(&tenant)?.quotas, self.get_usage(&tenant));
+        let Tenant { quotas, is_closed, .. } = self.require_tenant(&tenant)?;
+        if is_closed && increase.sessions > 0 {
+            return Err(Refusal::TenantClosed(tenant));
+        }
+        let usage = self.get_usage(&tenant);
         let amounts = usage.list_amounts().into_iter().zip(increase.list_amounts());
         for (((name, used), (_, added)), quota) in amounts.zip(quotas.list_limits()) {
             if let Some(quota) = quota.filter(|&quota| added > quota.saturating_sub(used)) {

@@ -1,0 +1,116 @@
+//! Deleted tenants and revoked keys (R41).
+//!
+//! Both are recorded for good, and neither a name nor a key is used again. So no late message undoes a removal,
+//! and cells can exchange their removals in any order.
+
+use sandplane_testpoint::is_bug_planted;
+
+use super::Tenant;
+use crate::cluster::transaction::Transaction;
+use crate::{ClusterState, KeyHash, LogIndex, Refusal, ScopedName, Template, TenantName};
+
+impl ClusterState {
+    /// Returns the names of the deleted tenants, in ascending order.
+    pub fn list_deleted_tenants(&self) -> impl Iterator<Item = &TenantName> {
+        self.tenant.deleted_tenants.iter()
+    }
+
+    /// Returns the hashes of the revoked keys, in ascending order.
+    pub fn list_revoked_keys(&self) -> impl Iterator<Item = &KeyHash> {
+        self.tenant.keys.iter().filter(|(_, key)| key.is_none()).map(|(hash, _)| hash)
+    }
+
+    /// Refuses `name` for a new tenant while a build or a session's record remains of a tenant whose delete
+    /// preceded [`crate::RulesVersion::Version6`], and so was not recorded.
+    pub fn check_tenant_remains(&self, name: &TenantName) -> Result<(), Refusal> {
+        // An import finds the data of tenants that its backup lacks, and those are created again.
+        if self.require_tenant(name).is_ok()
+            || self.is_tenant_in_use(name)
+            || self.is_awaiting_region()
+        {
+            return Ok(());
+        }
+        let mut sessions = self.list_tenant_sessions(Some(name.clone()), None, None, None);
+        if sessions.next().is_some() || self.list_tenant_builds(name).next().is_some() {
+            return Err(Refusal::TenantDeleted(name.clone()));
+        }
+        Ok(())
+    }
+
+    fn list_tenant_builds(&self, name: &TenantName) -> impl Iterator<Item = &Template> {
+        self.templates().filter(move |build| build.get_upload().0.get_tenant() == *name)
+    }
+
+    fn is_tenant_in_use(&self, name: &TenantName) -> bool {
+        self.get_usage(name) != Default::default()
+            || self.list_tenant_builds(name).any(|build| !self.list_build_tags(build).is_empty())
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn set_tenant_closed(
+        &mut self,
+        name: TenantName,
+        generation: LogIndex,
+        is_closed: bool,
+    ) -> Result<(), Refusal> {
+        let tenant = self.state.require_tenant(&name)?;
+        if tenant.generation != generation {
+            return Err(Refusal::StaleTenant(name, tenant.generation));
+        }
+        if is_closed && name.is_default() {
+            return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
+        }
+        let is_closed = is_closed && !is_bug_planted("r41_delete_skips_closing");
+        let tenant = Tenant { generation: self.index(), is_closed, ..tenant };
+        self.state.tenant.tenants.insert(name, tenant);
+        Ok(())
+    }
+
+    /// Accepts a repeat.
+    pub(super) fn delete_tenant(
+        &mut self,
+        name: &TenantName,
+        generation: LogIndex,
+    ) -> Result<(), Refusal> {
+        if name.is_default() {
+            return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
+        }
+        let Ok(tenant) = self.state.require_tenant(name) else { return Ok(()) };
+        if tenant.generation != generation {
+            return Err(Refusal::StaleTenant(name.clone(), tenant.generation));
+        }
+        if self.state.is_tenant_in_use(name) {
+            return Err(Refusal::TenantInUse(name.clone()));
+        }
+        self.remove_tenant(name);
+        Ok(())
+    }
+
+    /// A session that such a tenant still has here stays, and only an operator reaches it.
+    pub(super) fn record_removals(&mut self, tenants: &[TenantName], keys: Vec<KeyHash>) {
+        for name in tenants.iter().filter(|name| !name.is_default()) {
+            let builds = self.state.list_tenant_builds(name);
+            for template in Vec::from_iter(builds.map(|build| build.get_upload().0.clone())) {
+                self.remove_all_tags(template);
+            }
+            self.remove_tenant(name);
+        }
+        for hash in keys {
+            if self.state.get_key(&hash).is_some() || !is_bug_planted("r41_forgets_unknown_key") {
+                self.state.tenant.keys.insert(hash, None);
+            }
+        }
+    }
+
+    fn remove_tenant(&mut self, name: &TenantName) {
+        let keys = self.state.list_keys().filter(|(_, key)| key.tenant == *name);
+        for hash in Vec::from_iter(keys.map(|(hash, _)| hash.clone())) {
+            self.state.tenant.keys.insert(hash, None);
+        }
+        self.state.tenant.tenants.remove(name);
+        if self.state.has_version6_rules() && !is_bug_planted("r41_tenant_name_is_reused") {
+            self.state.tenant.deleted_tenants.insert(name.clone());
+        }
+    }
+}
