@@ -72,6 +72,8 @@ A VM of the wide roll spent 91% of its time waiting for its migration or evictio
 | Wide | 1.6 ms | 70 MB/s | 190 MB/s | 1,670 MB/s |
 | Deep | 2.9 ms | 77 MB/s | 246 MB/s | 1,430 MB/s |
 
+A link was measured with four connections. One deep host later sent 454 MB/s, so the limits of a roll may be up to twice too long.
+
 - **Own cache:** 7 round trips, 8 ms to create the VM, installing the working set at 700 MB/s, and hashing it. Wide: 11 + 8 + 3 + 1. Deep: 20 + 8 + 36 + 17.
   The 8 ms and the 700 MB/s are [calibrated](../docs/benchmarks.md#calibration) rates of today's stand-in, so the hardware's own limit is lower.
 - **Peer:** a round trip and the compressed working set on one connection more.
@@ -150,7 +152,7 @@ Gains are estimates from the figures above.
 | 7 | Start a drain's migrations without filling the link, and evict more than two VMs at a time when there is no destination | A deep source is empty after 22 s, for a limit of 1.5 |
 | 8 | Shorten a cached return: control takes 21 to 29 ms, the restore 28 to 48, and the deep answer 69 where hashing needs 17 | Up to 47 ms of 70, and 69 of 150 |
 
-The idle wave is within 1.4 times its limit, and needs nothing.
+The idle wave is within 1.4 times its limit, and needs nothing beyond the second change.
 
 ## How the runs are scaled
 
