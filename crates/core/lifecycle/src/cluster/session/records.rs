@@ -263,3 +263,42 @@ impl SessionRecords {
         self.0.range((start, Bound::Unbounded)).map(|(id, record)| record.decode(id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterState, ExpiryPolicy, Generation, SessionCommand, Term, VmSize};
+
+    #[test]
+    fn expiry_is_indexed_although_an_earlier_image_marks_its_session_as_unindexed() {
+        let (id, mut state) = ("s".parse::<SessionId>().unwrap(), ClusterState::default());
+        let spec =
+            SessionSpec { size: VmSize::DEFAULT, template: None, metadata: Default::default() };
+        let snapshot_id = SnapshotId::INHERITED;
+        let origin = SnapshotOrigin::Session { session: id.clone(), id: snapshot_id };
+        let saved = Some(Arc::new(SavedSnapshot {
+            id: snapshot_id,
+            snapshot: SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) },
+            unix_millis: 0,
+            covered_index: LogIndex(0),
+            integrity: Integrity::Intact,
+        }));
+        let session = Session { saved, was_activated: true, ..Session::new(id.clone(), spec, 0) };
+        state.insert_decoded_session(session);
+        let policy =
+            ExpiryPolicy { deletes_on_timeout: false, retention: Some(Duration::from_secs(1)) };
+        let (session, generation) = (id.clone(), Generation(0));
+        let update = SessionCommand::UpdateExpiryPolicy { session, generation, policy };
+        state.apply(Term(1), LogIndex(1), update.into()).0.unwrap();
+
+        let mut earlier_state = state.clone();
+        let Record::Encoded(_, bytes) = &mut earlier_state.sessions.0[&id] else {
+            panic!("an idle session is encoded");
+        };
+        Arc::make_mut(&mut bytes.0)[0] = 1;
+        let loaded_state: ClusterState =
+            decode(&postcard::to_vec(&earlier_state).unwrap()).unwrap();
+        assert!(loaded_state.get_next_expiry_time().is_some());
+        assert_eq!(loaded_state.sessions, state.sessions);
+    }
+}
