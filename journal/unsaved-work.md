@@ -78,6 +78,7 @@ So one transfer can still add its duration, including the destination's restore.
 
 - `swarm` samples every session every 100 ms, and requires each acknowledged write to be captured within half of the age (`max_unsaved_age_exceeded`). Time does not count while an upload or a migration
   is in flight, or a fault keeps the host from capturing or from learning its assignment. No store fault, drain or stalled disk stops that clock by itself, and an agent's restart only until the adoption.
-  It does not bound an upload's duration, so scripted tests cover the ranking and the stalled disk.
+  It does not bound an upload's duration, so scripted tests cover the ranking and the stalled disk. It finds `r23_migrations_cancel_checkpoints`.
+  It found neither `r23_restart_resets_age` in 310 seeds with an agent's crash, nor `r23_drain_suspends_age` in about 190 with a drain and a store fault, probably because the load's own evictions and checkpoints save its sessions first.
 - `orderings/unsaved_age.rs` crashes the VM of a user who rewrites one page every second, at 13 different times, and counts the lost
   writes. With the bound off it loses all 200 of 200.

@@ -113,8 +113,9 @@ struct SessionWatch {
     /// The host may have an outdated assignment until then.
     outdated_until: Duration,
     unsaved_writes: VecDeque<Writes>,
-    /// The last sample without the migration in progress.
-    migration_start: Duration,
+    /// The last sample without the migration in progress. `None` before version 6 of the rules, without which no
+    /// snapshot can be recorded during a migration.
+    migration_start: Option<Duration>,
 }
 
 /// The times until which faults can affect one host.
@@ -164,7 +165,13 @@ pub(crate) async fn watch_unsaved_ages(cluster: Cluster) {
                 committed.get_host(&cluster.get_host_id(vm.host)).map(|host| host.incarnation());
             let agent = incarnation.filter(|_| running_hosts[vm.host - 1]);
             let watch = watches.entry(id.clone()).or_default();
-            let result = watch.check_sample(&cluster, (&record, truth), agent, ends[vm.host - 1]);
+            let result = watch.check_sample(
+                &cluster,
+                (&record, truth),
+                agent,
+                ends[vm.host - 1],
+                committed.has_version6_rules(),
+            );
             cluster.monitor().report_result(Some(id), result);
         }
     }
@@ -178,6 +185,7 @@ impl SessionWatch {
         (record, truth): (&Session, &SessionTruth),
         agent: Option<Incarnation>,
         ends: ObstructionEnds,
+        has_version6_rules: bool,
     ) -> Result<(), Finding> {
         let (now, config) = (cluster.world().now(), cluster.config());
         let Some(vm) = truth.get_activated_vm() else { return Ok(()) };
@@ -228,7 +236,7 @@ impl SessionWatch {
             + 2 * SAMPLE_INTERVAL;
         let migration_start = self.migration_start;
         if assignment.migration.is_none() {
-            self.migration_start = now;
+            self.migration_start = has_version6_rules.then_some(now);
         }
         let Some(oldest) = self.unsaved_writes.front().filter(|_| !max_age.is_zero()) else {
             return Ok(());
@@ -250,6 +258,7 @@ impl SessionWatch {
         if !has_migrated {
             return Ok(());
         }
+        let migration_start = migration_start.unwrap_or_default();
         // The source waits for the checkpoint for half of `max_age`.
         let is_premature = oldest.migration_count > 0
             && oldest.time + max_delay < migration_start
