@@ -75,7 +75,8 @@ impl VmMachine {
         self.migration.as_ref().map(|migration| migration.destination)
     }
 
-    pub(super) fn is_closed_for_migration(&self) -> bool {
+    /// Returns whether admission is closed for the last round of a migration.
+    pub fn is_closed_for_migration(&self) -> bool {
         self.migration.as_ref().is_some_and(|migration| migration.grace_deadline.is_some())
     }
 

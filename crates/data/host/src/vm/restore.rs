@@ -23,7 +23,7 @@ use crate::vm::records::keep_base_manifest;
 #[derive(Debug, thiserror::Error)]
 enum StartError {
     #[error(
-        "the snapshot has {required_bytes} bytes of pages, but the host's disk has only {usable_bytes} available"
+        "the snapshot has {required_bytes} bytes of disk pages, but the host's disk has only {usable_bytes} available"
     )]
     NoSpace { required_bytes: u64, usable_bytes: u64 },
     #[error(transparent)]
@@ -159,7 +159,7 @@ async fn restore_lazily(
         try_join3(open, create_vm(host, slot, assignment), host.measure_usable_bytes().map(Ok))
             .await?;
     // The restore would complete, and the guest's reads would then wait for space.
-    let required_bytes = open_snapshot.count_own_bytes();
+    let required_bytes = open_snapshot.count_own_disk_bytes();
     if let Some(usable_bytes) = usable_bytes.filter(|&bytes| bytes < required_bytes) {
         return Err(StartError::NoSpace { required_bytes, usable_bytes });
     }

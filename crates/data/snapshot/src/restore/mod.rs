@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Either};
 use sandplane_lifecycle::{SessionLineage, SnapshotRef, VmOrigin};
-use sandplane_vm::{Geometry, MissingPages, Pager, Vm, VmError};
+use sandplane_vm::{Device, Geometry, MissingPages, Pager, Vm, VmError};
 
 pub use self::faults::ServedFault;
 pub use self::loader::{LoadScope, PageLoader};
@@ -201,9 +201,10 @@ impl OpenSnapshot {
         }
     }
 
-    /// Returns the size of the session's own pages, without those of its template.
-    pub fn count_own_bytes(&self) -> u64 {
-        self.source.own_pages.len() * u64::from(self.manifest.geometry.page_bytes)
+    /// Returns the size of the session's own disk pages, without those of its template. Memory takes no disk space.
+    pub fn count_own_disk_bytes(&self) -> u64 {
+        split_page_sets(&self.source.own_pages)[Device::Disk as usize].len()
+            * u64::from(self.manifest.geometry.page_bytes)
     }
 
     /// Makes the new VM keep `lineage`.

@@ -184,6 +184,32 @@ fn snapshot_that_was_stored_before_the_migration_is_not_recorded_during_it() {
 }
 
 #[test]
+fn source_keeps_serving_if_either_host_is_cut_off_from_the_coordinators_during_the_precopy() {
+    for host in [FIRST_HOST, DESTINATION] {
+        run_script(&create_config(), &[], async |script| {
+            let (cluster, network) = (&script.cluster, script.cluster.world().network());
+            script.delay_migration_requests(Duration::from_secs(1));
+            let cut_off_host = async {
+                script.sleep(Duration::from_millis(1500)).await;
+                for replica in cluster.list_replicas() {
+                    let machines = [host, replica].map(|node| cluster.get_machine(node));
+                    network.set_blocked(machines[0], machines[1], true);
+                    network.set_blocked(machines[1], machines[0], true);
+                }
+                for _ in 0..12 {
+                    script.sleep(Duration::from_millis(500)).await;
+                    assert!(cluster.get_vms(1).get_vms()[0].can_run(), "the source is frozen");
+                }
+                network.heal();
+            };
+            drop(join(script.migrate(), cut_off_host).await);
+            script.sleep(Duration::from_secs(5)).await;
+            script.check_contents(1).await;
+        });
+    }
+}
+
+#[test]
 fn source_is_frozen_only_once_its_migration_is_archived() {
     let bug = ("r33_freeze_precedes_archive", "ran_before_archive");
     run_with_bug(&create_config(), bug, async |script| {

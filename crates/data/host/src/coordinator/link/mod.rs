@@ -286,6 +286,12 @@ impl CoordinatorLink {
             .map(drop)
     }
 
+    /// Returns whether the current replica answers within `timeout`, and otherwise leaves it.
+    pub(crate) async fn ping_replica(self: &Arc<Self>, timeout: Duration) -> bool {
+        let index = self.state.lock().current_index;
+        self.call_or_leave(index, HostRequest::Ping, timeout).await.is_ok()
+    }
+
     /// Keeps a stream open to the replica at `index`, and tests it whenever it has been silent.
     async fn keep_stream(self: Arc<Self>, index: usize) {
         let mut backoff = None;

@@ -14,7 +14,10 @@ use sandplane_runtime::Backoff;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 use sandplane_vm::{Device, PageSets, Vm};
 
-use super::{CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, decode_round};
+use super::{
+    CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, decode_round,
+    wait_for_coordinator,
+};
 use crate::host::{Host, VmSlot};
 
 /// After a round of at most one read divided by this, the next has little more than the writes of one round trip.
@@ -58,6 +61,9 @@ pub(crate) async fn receive_vm(
     }
     let (mut previous_bytes, mut total_bytes, mut is_last) = (u64::MAX, 0, false);
     for round_number in 1.. {
+        if is_last {
+            wait_for_coordinator(host).await;
+        }
         let start_time = host.runtime.now();
         let round = destination.capture_round(round_number, is_last).await?;
         let byte_count = destination.copy_pages(round_number, &round.pages).await?;

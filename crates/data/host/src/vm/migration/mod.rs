@@ -6,6 +6,8 @@
 pub(crate) mod destination;
 pub(crate) mod source;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_encoding::Numbered;
@@ -14,6 +16,11 @@ use sandplane_protocol::migration::MigrationAccess;
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_vm::{Device, PageSets};
+
+use crate::host::Host;
+
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Numbered)]
 pub(crate) struct MigrationRequest {
@@ -62,6 +69,14 @@ fn decode_round(data: &[u8]) -> Result<Option<Round>, ApiError> {
 
 /// No snapshot's hash covers the transferred pages, so each reply carries its checksum in this header.
 const CHECKSUM_HEADER: &str = "sandplane-crc32";
+
+/// Completes once a coordinator has just answered, and heartbeats succeed. Both hosts await this before the last
+/// round, because only a commit ends the source's freeze.
+async fn wait_for_coordinator(host: &Host) {
+    while !host.link.ping_replica(PING_TIMEOUT).await || host.state.lock().is_heartbeat_failing {
+        host.runtime.sleep(PING_RETRY_DELAY).await;
+    }
+}
 
 fn create_error(message: impl std::fmt::Display) -> ApiError {
     ErrorCode::Unavailable.with_message(message)

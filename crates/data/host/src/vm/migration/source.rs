@@ -14,12 +14,17 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
 use sandplane_vm::{Capture, Device, Vm};
 
-use super::{CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, encode_round};
+use super::{
+    CHECKSUM_HEADER, MigrationRequest, Round, Step, create_error, encode_round,
+    wait_for_coordinator,
+};
 use crate::MAX_MIGRATION_READ_BYTES;
 use crate::host::{Host, VmSlot};
 
 /// A request waits this long for the VM, and is then answered with no round.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request for the last round waits this long for a coordinator, and is then answered with no round.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_OPEN_REQUESTS: usize = 16;
 
 type Exchange = (MigrationRequest, oneshot::Sender<Result<Bytes, ApiError>>);
@@ -138,6 +143,12 @@ impl Source {
         }
         let mut handover = None;
         if is_last {
+            let is_closed = slot.machine.lock().is_closed_for_migration();
+            let contact =
+                self.host.runtime.timeout(COORDINATOR_TIMEOUT, wait_for_coordinator(&self.host));
+            if !is_closed && contact.await.is_err() {
+                return Ok(encode_round(None));
+            }
             self.host
                 .with_machine(slot, |machine, view| machine.close_for_migration(destination, view));
             slot.task_signal.notify_one();
