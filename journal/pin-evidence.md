@@ -34,6 +34,25 @@ would cost a request and a manifest for each fork, so both now only leave the fi
 A time in the trailer would make 0cb8704b misread the pack's length after an undone upgrade. Scrubbing all pins at each start would download up to 9 GiB a host in every
 rolling upgrade. The file's modification time is that of its trailer, also for 0cb8704b's pins. If the clock has been set back before it, the scrub is due.
 
+## In `swarm`
+
+Under 1% of the seeds left a damaged pack to a pin, and 43 of 400 now do. With faults at random times, five of six planted bugs passed about 110 seeds each. So the monitor now starts the host's fault
+at the moment of such a pin, and checks each erasure whether or not the store is damaged.
+
+| Planted bug | Caught by, among seeds 0 to 399 |
+|---|---|
+| `r35_purge_trusts_listing` | 4 of the first 118 seeds |
+| `r30_purge_trusts_local_state` | 11 of 30 seeds with a lagging replica |
+| `r30_unreadable_file_has_no_pin` | 2 of 8 with an unreadable disk |
+| `r30_marker_proves_store` | 1 of 8 with such a pin and a copy of the bucket |
+| `r30_rollback_pins_no_template`, `r30_purge_ignores_lender_mark` | None that was tried. Only scripted tests catch these, and the other planted bugs of `pin_evidence.rs`. |
+
+## A loss that a tester could not explain
+
+One run damaged a pinned pack just before all replicas lost power, and two sessions ended `dead`. Its script took the trailer for a promise, but a pin covers only damage that precedes the scrub's read,
+and the trailer is truncated after that read. A cache of 24 MiB scrubs all the time. Once the script skipped the packs that had just been read, 338 damaged packs lost nothing.
+That explanation is an inference: the run was not reproduced, and on that release a lagging replica's answer could have had the same effect.
+
 ## Costs
 
 - A cache fills up to `--cache-size` sooner, with replaced packs.

@@ -31,7 +31,9 @@ mod tombstones;
 mod upload;
 mod verification;
 
-pub use cache::{CachePin, DurablePin, ObjectCache, SpaceClaim, format_cache_file_name};
+pub use cache::{
+    CachePin, DurablePin, ErasedFiles, ObjectCache, SpaceClaim, format_cache_file_name,
+};
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;

@@ -57,6 +57,8 @@ pub enum Trigger {
     MigrationRound,
     /// A migration has captured its frozen source. It fires on both hosts.
     Handover,
+    /// A VM is about to be destroyed, and a pin on its host is the only intact copy of a pack.
+    DamagedPin,
 }
 
 /// What happens to a node's disk while the node is down.
@@ -113,6 +115,8 @@ pub enum FaultKind {
     Messages(String, MessageFault),
     /// Every message from or to the node takes this much longer.
     Latency(Node, Duration),
+    /// Raft's messages to this replica take this much longer. Hosts and clients reach it as before.
+    LaggingReplica(Node, Duration),
     /// Blocks all messages from `sources` to `destinations`.
     Partition {
         /// One side.
@@ -159,6 +163,8 @@ pub enum FaultKind {
     StalledLeaseProposals,
     /// A replica or host cannot allocate disk space.
     FullDisk(Node),
+    /// Each read of a host's files fails beyond their first sector.
+    UnreadableDisk(Node),
     /// Moves a wall clock by this many seconds. Instantaneous.
     WallClockStep(Node, i64),
     /// Store requests fail with this probability, before or after they were accepted.
@@ -221,10 +227,12 @@ impl FaultKind {
             Self::FailedSync(_) => "fault_failed_sync",
             Self::StalledLeaseProposals => "fault_stalled_lease_proposals",
             Self::FullDisk(_) => "fault_full_disk",
+            Self::UnreadableDisk(_) => "fault_unreadable_disk",
             Self::WallClockStep(..) => "fault_wall_clock_step",
             Self::StoreErrors(_) => "fault_store_errors",
             Self::DamagedReads(_) => "fault_damaged_reads",
             Self::Latency(..) => "fault_latency",
+            Self::LaggingReplica(..) => "fault_lagging_replica",
             Self::CorruptHostReads(_) => "fault_corrupt_host_reads",
             Self::DamagedObjects(..) => "fault_damaged_objects",
             Self::Verification => "fault_verification",
@@ -277,7 +285,9 @@ impl FaultKind {
                     format!("{path}, requests repeated after {delay:.1?}")
                 }
             },
-            Self::Latency(node, delay) => format!("{node}, {delay:.1?}"),
+            Self::Latency(node, delay) | Self::LaggingReplica(node, delay) => {
+                format!("{node}, {delay:.1?}")
+            }
             Self::WallClockStep(node, seconds) => format!("{node}, {seconds:+} s"),
             Self::Crash { node, disk: Some(DiskFault::Emptied), .. } => {
                 format!("{node}, disk erased")
@@ -310,10 +320,12 @@ impl FaultKind {
             Self::Crash { node, .. }
             | Self::Shutdown(node)
             | Self::Latency(node, _)
+            | Self::LaggingReplica(node, _)
             | Self::Pause(node)
             | Self::StalledSync(node)
             | Self::FailedSync(node)
             | Self::FullDisk(node)
+            | Self::UnreadableDisk(node)
             | Self::WallClockStep(node, _) => vec![node],
             _ => Vec::new(),
         }

@@ -27,6 +27,7 @@ use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, ObjectClas
 /// Time after the end of all faults in which an operator must be able to seal and open a timeline.
 const BUCKET_MOVE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_VM_STALL: Duration = Duration::from_secs(15);
+const SECTOR_BYTES: usize = 512;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Probability that a failed or cancelled store write is applied later.
 const LATE_WRITE_PROBABILITY: f64 = 0.5;
@@ -267,7 +268,7 @@ impl Injector<'_> {
         };
         let mut nodes: BTreeMap<_, _> =
             cluster.list_servers().map(|node| (node, NodeConditions::default())).collect();
-        let mut bottleneck = None;
+        let (mut bottleneck, mut raft_delays) = (None, BTreeMap::new());
         network.heal();
         store.set_available(true);
         for kind in self.active.borrow().values() {
@@ -305,6 +306,9 @@ impl Injector<'_> {
                 FaultKind::StalledSync(node) => {
                     update_node(node, &|it| it.faults.is_disk_stalled = true);
                 }
+                FaultKind::UnreadableDisk(node) => {
+                    update_node(node, &|it| it.is_disk_unreadable = true)
+                }
                 FaultKind::SlowHostLinks(link) => bottleneck = Some(link),
                 FaultKind::FailedSync(node) => update_node(node, &|it| it.are_syncs_failing = true),
                 FaultKind::StoreErrors(share) => {
@@ -320,6 +324,9 @@ impl Injector<'_> {
                 }
                 FaultKind::Latency(node, latency) => {
                     update_node(node, &|it| it.extra_latency = it.extra_latency.max(latency));
+                }
+                FaultKind::LaggingReplica(node, delay) => {
+                    raft_delays.insert(node.to_string(), delay);
                 }
                 FaultKind::StoreThrottling(rate) => {
                     (profile.prefix_get_rate, profile.prefix_put_rate) = (Some(rate), Some(rate));
@@ -347,7 +354,10 @@ impl Injector<'_> {
         network.configure(|config| *config = network_config);
         let matched_paths = cluster.monitor().matched_paths.clone();
         network.set_filter(move |message| {
-            let (path, action) = select_action(&message_faults, message)?;
+            let Some((path, action)) = select_action(&message_faults, message) else {
+                let delay = raft_delays.get(message.destination.name())?;
+                return message.path.starts_with("/raft/").then_some(MessageAction::Delay(*delay));
+            };
             matched_paths.lock().insert(path.clone());
             Some(action)
         });
@@ -360,6 +370,9 @@ impl Injector<'_> {
             cluster.set_local_faults(node, conditions.faults);
             cluster.set_syncs_failing(node, conditions.are_syncs_failing);
             store.set_bottleneck(machine, bottleneck.filter(|_| matches!(node, Node::Host(_))));
+            machine
+                .disk()
+                .set_unreadable_offset(conditions.is_disk_unreadable.then_some(SECTOR_BYTES));
             store.set_blocked(machine, conditions.lacks_store);
             store.set_reads_corrupt(machine, conditions.has_corrupt_reads);
             network.set_extra_latency(machine, conditions.extra_latency);
@@ -383,6 +396,7 @@ struct NodeConditions {
     is_paused: bool,
     are_vms_paused: bool,
     are_syncs_failing: bool,
+    is_disk_unreadable: bool,
     lacks_store: bool,
     has_wrong_store: bool,
     has_corrupt_reads: bool,

@@ -34,6 +34,7 @@ pub(crate) fn list_network_obstacles(kind: &FaultKind) -> Vec<Obstacle> {
             vec![Obstacle::DelayedRegistration]
         }
         FaultKind::SlowHostLinks(_) => vec![Obstacle::AllHostsCutOff],
+        FaultKind::LaggingReplica(_, delay) => vec![Obstacle::SlowReplicas(delay)],
         FaultKind::Latency(Node::Replica(_), delay) => vec![Obstacle::SlowReplicas(2 * delay)],
         FaultKind::Partition { ref sources, ref destinations, .. } => {
             let has_replica =

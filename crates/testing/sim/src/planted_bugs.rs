@@ -277,6 +277,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r30_scrub_ignores_damage", "testing/sim/tests/orderings/pins.rs"),
     expect_test("r30_marker_proves_store", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_purge_ignores_lender_mark", "testing/sim/tests/recovery/forks.rs"),
+    expect_test("r30_pins_displace_template_copy", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_purge_precedes_archive", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_purge_trusts_local_state", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_repair_in_sealed_bucket", "testing/sim/tests/orderings/pin_evidence.rs"),

@@ -96,6 +96,10 @@ impl Observer for Testpoints {
             Ok(resume) => return self.monitor.observe_completed_resume(*resume),
             Err(event) => event,
         };
+        let event = match event.downcast::<sandplane_snapshot::ErasedFiles>() {
+            Ok(files) => return self.monitor.observe_erased_files(*files),
+            Err(event) => event,
+        };
         if let Ok(binding) = event.downcast::<ReturnedBinding>() {
             self.monitor.observe_returned_binding(*binding);
         }

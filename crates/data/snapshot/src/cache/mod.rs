@@ -32,6 +32,7 @@ use self::index::Index;
 use self::names::FILE_EXTENSION;
 pub use self::names::format_cache_file_name;
 pub use self::pins::CachePin;
+pub use self::removal::ErasedFiles;
 pub use self::space::SpaceClaim;
 use self::stalls::DiskSlots;
 use crate::io::IoClass;

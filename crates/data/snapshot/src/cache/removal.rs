@@ -6,9 +6,14 @@
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 
+use sandplane_testpoint::publish_event;
+
 use super::names::format_owner_prefix;
 use super::{ObjectCache, PinState, format_cache_file_name};
 use crate::scrub::{Evidence, ReleasePermit};
+
+/// The event that a cache publishes to the simulator before it removes these files as unreferenced.
+pub struct ErasedFiles(pub Vec<String>);
 
 impl ObjectCache {
     /// Removes unreferenced files. Any other evidence ends its pin, unless an eviction has renewed that,
@@ -18,6 +23,7 @@ impl ObjectCache {
             Evidence::StoredIntact(pin) | Evidence::CopyDamaged(pin) => pin,
             Evidence::Unreferenced(names) if names.is_empty() => return,
             Evidence::Unreferenced(names) => {
+                publish_event(|| ErasedFiles(names.clone()));
                 for name in names {
                     let mut index = self.index.lock();
                     index.release_pin(name, &permit);

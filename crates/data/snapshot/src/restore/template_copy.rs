@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use sandplane_testpoint::is_bug_planted;
 
 use super::source::Template;
 use crate::cache::EvictionSignal;
@@ -45,7 +46,9 @@ impl Operation<'_> {
         if !self.engine.templates.lock().admit_template(&template.snapshot, cache_bytes) {
             return Ok(());
         }
-        if !(0..template.packs.len()).all(|index| template.copy.contains_pack(index)) {
+        if !(0..template.packs.len()).all(|index| template.copy.contains_pack(index))
+            && !is_bug_planted("r30_pins_displace_template_copy")
+        {
             // Beside too many pins, the copy would evict its own packs.
             let is_pinned =
                 |it: &&PackPages| cache.get_pin_state(&self.format_pack_key(it)).is_some();

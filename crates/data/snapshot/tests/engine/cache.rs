@@ -285,6 +285,21 @@ fn lender_keeps_the_files_that_the_store_has_lost_and_stores_them_again() {
 }
 
 #[test]
+fn scrub_sends_one_request_for_each_intact_pack() {
+    run_cache_test(async |host| {
+        host.save_and_pin_session("alice").await;
+        let engine = &host.fixture.engine;
+        engine.write_challenge(1).await.unwrap();
+        assert!(engine.answer_challenge(1).await.unwrap());
+        let request_count = engine.stats().requests;
+        for pin in engine.list_due_pins(true, 100) {
+            engine.scrub_pin(&pin, |_| async { Ok(None) }).await.unwrap();
+        }
+        assert_eq!((engine.stats().requests - request_count, engine.get_pinned_bytes()), (4, 0));
+    });
+}
+
+#[test]
 fn writes_keep_the_reserve_free() {
     run_cache_test(async |host| {
         let old_session = host.save_session("alice").await;

@@ -1,14 +1,17 @@
-//! Checks that a pin which has replaced a read-back lasts for as long as the store's copy is damaged (R30).
+//! Checks that a pin which has replaced a read-back lasts for as long as the store's copy is damaged, and that
+//! no cache erases an object that a snapshot needs (R30).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sandplane_lifecycle::SessionId;
 use sandplane_runtime_sim::ObjectDamage;
-use sandplane_snapshot::{ObjectCache, format_cache_file_name};
+use sandplane_snapshot::{ErasedFiles, ObjectCache, format_cache_file_name};
 use sandplane_testpoint::record_coverage;
 
 use super::truth::SessionTruth;
 use super::{Finding, Monitor, MonitorState, require};
+use crate::Trigger;
 
 /// By the key of each damaged pack that an eviction has left to a pin: the host, and the eviction's start.
 pub(crate) type RequiredPins = BTreeMap<String, (usize, Duration)>;
@@ -33,7 +36,10 @@ impl Monitor {
         (host, eviction_start): (usize, Duration),
     ) -> RequiredPins {
         let pinned = damage.extract_if(.., |key, _| self.has_durable_pin(host, key));
-        let pinned = pinned.inspect(|_| record_coverage("damaged_pack_left_to_pin"));
+        let pinned = pinned.inspect(|_| {
+            record_coverage("damaged_pack_left_to_pin");
+            self.fire_trigger(Trigger::DamagedPin, host);
+        });
         pinned.map(|(key, _)| (key, (host, eviction_start))).collect()
     }
 
@@ -70,12 +76,41 @@ impl Monitor {
         Ok(())
     }
 
+    /// Holds a cache's erasure to the conditions of the collector's deletes, whether or not the store is damaged.
+    pub(crate) fn observe_erased_files(&self, ErasedFiles(names): ErasedFiles) {
+        let state = &*self.state.lock();
+        let owners: BTreeSet<_> =
+            names.iter().filter_map(|it| ObjectCache::parse_file_session(it)).collect();
+        for (owner, truth) in owners.iter().filter_map(|id| state.sessions.get_key_value(id)) {
+            let snapshots = truth.vms.values().flat_map(|vm| &vm.saved_keys);
+            let keys: BTreeSet<_> = snapshots.flat_map(|keys| keys.iter()).collect();
+            for key in keys.into_iter().filter(|key| names.contains(&format_cache_file_name(key))) {
+                self.report_result(Some(owner), check_erased_object(state, (owner, truth), key));
+            }
+        }
+    }
+
     /// Forgets the pins on the replaced disk of `host`. R30 gives up that double fault.
     pub(crate) fn forget_pins(&self, host: usize) {
         for truth in self.state.lock().sessions.values_mut() {
             truth.required_pins.retain(|_, (pinning_host, _)| *pinning_host != host);
         }
     }
+}
+
+fn check_erased_object(
+    state: &MonitorState,
+    (owner, truth): (&SessionId, &SessionTruth),
+    key: &str,
+) -> Result<(), Finding> {
+    let is_saved = truth.saved.as_ref().is_some_and(|saved| saved.keys.contains(key));
+    require!(
+        !is_saved && state.check_borrowers(owner, key).is_ok(),
+        P2,
+        "needed_file_erased",
+        "a host has erased its copy of {key}, which a snapshot needs"
+    );
+    Ok(())
 }
 
 /// Returns the host and key of each pin whose pack is still damaged and needed.

@@ -119,7 +119,7 @@ fn restarts_do_not_postpone_the_scrub() {
 
 #[test]
 fn replica_that_has_not_applied_a_create_erases_no_pin() {
-    let bug = ("r30_purge_trusts_local_state", "has ended");
+    let bug = ("r30_purge_trusts_local_state", "needed_file_erased");
     run_with_bug(&create_pinning_config(), bug, async |script| {
         let (cluster, client) = (&script.cluster, &script.client);
         cluster.set_draining(2, true).await;
@@ -190,7 +190,7 @@ async fn lose_shared_pack(script: &Script) -> (SessionId, String) {
 
 #[test]
 fn purge_of_a_deleted_parent_repairs_the_pack_that_its_fork_needs() {
-    let bug = ("r35_purge_trusts_listing", "is still damaged");
+    let bug = ("r35_purge_trusts_listing", "needed_file_erased");
     run_with_bug(&create_pinning_config(), bug, async |script| {
         let (_, key) = lose_shared_pack(script).await;
         script.session.delete(None).await.unwrap();
@@ -304,5 +304,29 @@ fn active_session_is_repaired_when_the_host_with_its_pin_returns() {
         script.cluster.start_node(FIRST_HOST);
         script.wait_until("the repair", || !script.is_damaged(&key)).await;
         script.check_contents(2).await;
+    });
+}
+
+#[test]
+fn template_is_copied_into_a_cache_that_pins_have_filled() {
+    let config = ClusterConfig { cache_bytes: 50_000, ..create_pinning_config() };
+    run_with_bug(&config, ("r30_pins_displace_template_copy", "is not cached"), async |script| {
+        script.cluster.set_draining(2, true).await;
+        for page_index in 1..8 {
+            script.write_page(page_index).await;
+        }
+        let pinned_key = script.save_inherited_pack().await;
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        script.check_pinned(&pinned_key);
+        let template = Some(register_template(script, 5 * 4096).await.name);
+        let request = CreateSession { template, ..CreateSession::new("lazy".parse().unwrap()) };
+        script.client.create_session(&request).await.unwrap();
+        script.sleep(Duration::from_secs(10)).await;
+        let names = script.cluster.get_machine(FIRST_HOST).disk().list_file_names();
+        for key in list_packs(script, "/templates/") {
+            assert!(names.contains(&format_cache_file_name(&key)), "{key} is not cached");
+        }
+        script.cluster.set_draining(2, false).await;
     });
 }

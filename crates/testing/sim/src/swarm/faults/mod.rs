@@ -4,6 +4,7 @@ mod archive;
 mod late_resumes;
 mod lost_pages;
 mod migrations;
+mod pins;
 mod sequences;
 mod slow_restores;
 
@@ -144,6 +145,7 @@ pub(super) fn generate_faults(seed: u64, config: &ClusterConfig, phase: Duration
         faults.extend(generator.draw_page_losses(phase, &faults));
         faults.extend(generator.draw_archive_faults(phase, &faults));
         faults.extend(generator.draw_clean_restart(phase));
+        faults.extend(generator.draw_pin_faults(phase, &faults));
     }
     faults.retain(|fault| fault.start < phase);
     faults.sort_by_key(|fault| fault.start);
