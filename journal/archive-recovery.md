@@ -92,6 +92,7 @@ or if such a fork's VM is destroyed with contents other than the inherited ones.
 
 An earlier run, of uncommitted code, once reported a fork's VM as destroyed with unsaved writes. Its seed was not recorded, and it has not been reproduced: not in 288 seeds with a family
 and this check, nor in 150 at the commit that had turned forks off, where nearly every run ends at the first lost fork. Seeds 60 to 1,199 did not show it either.
+Nor did seeds 0 to 216 under rules version 6, in 70 of which an import lacked a fork or recovered its snapshot.
 
 ## A discarded VM in an import
 
@@ -106,7 +107,7 @@ removed with the archive. An import then adopted the discarded VM, and saved it 
 | Each manifest of the kept VM has the rollback | Chosen. The proof cannot be lost without the data. The search reads one more manifest for each VM that has outlived a recovery. |
 
 If that manifest is unreadable, the session is dead and the other VM stays frozen until it is read. The upload waits until the rollback is archived, since a replay could
-otherwise undo a rollback that a manifest names. Until the first such manifest, the kept VM has only unsaved writes. For those the answering replica stores a hint, with a timeout of 1 s.
+otherwise undo a rollback that a manifest names. Until the first such manifest, the kept VM has only unsaved writes. For those the answering replica stores a hint, and [the reply waits for it](bugs/rollback-confirmed-without-hint.md).
 
 ## A late segment after an import
 

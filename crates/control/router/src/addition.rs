@@ -6,6 +6,7 @@
 use futures::future::LocalBoxFuture;
 use sandplane_client::{Client, ClientError, InvalidConfig};
 use sandplane_lifecycle::CellNumber;
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CellMember, CellStep};
 
 use crate::replication::{copy_tags, copy_tenants, recover_tenants};
@@ -123,6 +124,7 @@ async fn synchronize_from(
             members = other.region;
         }
     }
+    recover_ids(first, &members.members).await?;
     // Unlike a read, this returns only archived members.
     let region = apply_step(first, CellStep::SetRegion(members)).await?.region;
     let clients = region.members.iter().map(|member| first.with_member(member));
@@ -148,8 +150,36 @@ async fn synchronize_from(
     template_result
 }
 
+/// Gives each cell that is not open the ids that later cells have left to it. An import can lose their sessions,
+/// and no cell would create them again.
+async fn recover_ids(first: &Client, members: &[CellMember]) -> Result<(), AdditionError> {
+    let clients = members.iter().map(|member| first.with_member(member));
+    let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
+    for (index, client) in clients.iter().enumerate().take(clients.len().saturating_sub(1)) {
+        let cell = client.get_cell().await.map_err(name_cluster(client))?;
+        let Some(number) = cell.number.filter(|_| !cell.is_open) else { continue };
+        for later_cell in &clients[index + 1..] {
+            match copy_ids(later_cell, (number, client)).await {
+                // That cell does not know its number yet, or one of the two predates rules version 6.
+                Err(AdditionError::Request(_, error))
+                    if error.code() == Some(ErrorCode::InvalidState) => {}
+                result => result?,
+            }
+        }
+    }
+    Ok(())
+}
+
 async fn import_ids(
     (source_number, source): (CellNumber, &Client),
+    (target_number, target): (CellNumber, &Client),
+) -> Result<(), AdditionError> {
+    copy_ids(source, (target_number, target)).await?;
+    apply_step(target, CellStep::FinishImport(source_number)).await.map(drop)
+}
+
+async fn copy_ids(
+    source: &Client,
     (target_number, target): (CellNumber, &Client),
 ) -> Result<(), AdditionError> {
     for (holder, ids) in source.export_ids(target_number).await.map_err(name_cluster(source))?.ids {
@@ -157,5 +187,5 @@ async fn import_ids(
             apply_step(target, CellStep::ImportIds { holder, ids: chunk.to_vec() }).await?;
         }
     }
-    apply_step(target, CellStep::FinishImport(source_number)).await.map(drop)
+    Ok(())
 }

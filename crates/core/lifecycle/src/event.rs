@@ -4,7 +4,8 @@ use sandplane_encoding::Numbered;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Epoch, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId, VmOrigin, VmSize,
+    Attempt, Epoch, Handover, LogIndex, ManifestDigest, SessionId, SnapshotId, VmId, VmOrigin,
+    VmSize,
 };
 
 /// An event of one VM. The host repeats it until the VM's assignment makes it obsolete.
@@ -137,7 +138,7 @@ impl ExitReason {
 pub enum VmContents {
     /// The VM was not found, or its host has no lease.
     Unknown,
-    /// The VM has never run, or has exited. It holds no write that could be saved.
+    /// The VM has exited, or has neither run nor received a migration. It holds no write that could be saved.
     Disposable,
     /// [`Self::Traced`] without an origin. Only logs before format version 4 have it.
     Written(VmSize),
@@ -145,6 +146,9 @@ pub enum VmContents {
     Traced(VmSize, Box<VmOrigin>),
     /// The VM's process may exist, and has not answered or is not frozen yet.
     Unresponsive,
+    /// Like [`Self::Traced`], for a VM that has never run, but has received the last round of a migration.
+    /// It needs [`RulesVersion::Version6`](crate::RulesVersion::Version6).
+    Received(VmSize, Box<VmOrigin>, Handover),
 }
 
 impl VmContents {
@@ -152,13 +156,20 @@ impl VmContents {
     pub(crate) fn get_written_size(&self) -> Option<VmSize> {
         match self {
             Self::Unknown | Self::Disposable | Self::Unresponsive => None,
-            Self::Written(size) | Self::Traced(size, _) => Some(*size),
+            Self::Written(size) | Self::Traced(size, _) | Self::Received(size, ..) => Some(*size),
         }
     }
 
     pub(crate) fn get_origin(&self) -> Option<&VmOrigin> {
         match self {
-            Self::Traced(_, origin) => Some(origin),
+            Self::Traced(_, origin) | Self::Received(_, origin, _) => Some(origin),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_handover(&self) -> Option<&Handover> {
+        match self {
+            Self::Received(_, _, handover) => Some(handover),
             _ => None,
         }
     }

@@ -64,7 +64,7 @@ pub use faults::HostFaults;
 pub use host_lease::HostLease;
 pub use lease_timers::{GrantDecision, LeaseTimers};
 pub use legacy::LegacyCommand;
-pub use lineage::{SessionLineage, VmOrigin};
+pub use lineage::{Handover, SessionLineage, VmOrigin};
 pub use log_status::LogStatus;
 pub use names::{
     ClusterId, HostId, InvalidName, KeyHash, ScopedName, SessionId, SnapshotName, TENANT_SEPARATOR,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Generation, SnapshotRef, VmPlatform};
+use crate::{Epoch, Generation, HostId, SnapshotId, SnapshotRef, VmPlatform};
 
 /// The parameters of a session that its pages do not show.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,4 +33,13 @@ pub struct VmOrigin {
     pub base: Option<SnapshotRef>,
     /// `None` if an agent of release 9804ebf or earlier created the VM.
     pub lineage: Option<SessionLineage>,
+}
+
+/// What a migration's destination keeps about the frozen source whose state it has received in full.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The source's host.
+    pub source_host: HostId,
+    /// Names the source. A capture of it has a higher id if, and only if, it follows the migration's abort.
+    pub last_capture: SnapshotId,
 }

@@ -88,7 +88,7 @@ pub enum CellStep {
     SetRegion(Region),
     /// Records that `ids` stay in the cell `holder`.
     ImportIds {
-        /// An earlier cell.
+        /// An earlier cell, or this one after an import.
         #[schema(value_type = u8)]
         holder: CellNumber,
         /// Part of an export.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sandplane_lifecycle::{DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey};
+use sandplane_lifecycle::{DestroyPermit, Handover, Instant, KeptSnapshot, LeasePeriod, VmKey};
 use sandplane_page_store::{DriverInstance, Lease};
 use sandplane_runtime::Runtime;
 use sandplane_vm::{AgentKey, Vm, VmDriver, VmError, VmLookup, VmSpec};
@@ -171,6 +171,16 @@ impl VmDriver for SimDriver {
 
     async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         self.machine.state.lock().records.stored_snapshots.get(key).cloned()
+    }
+
+    async fn write_handover(&self, key: &VmKey, handover: Handover) -> Result<(), VmError> {
+        self.require_space()?;
+        self.machine.state.lock().records.handovers.insert(key.clone(), handover);
+        Ok(())
+    }
+
+    async fn read_handover(&self, key: &VmKey) -> Result<Option<Handover>, VmError> {
+        Ok(self.machine.state.lock().records.handovers.get(key).cloned())
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use sandplane_lifecycle::{KeptSnapshot, VmKey};
+use sandplane_lifecycle::{Handover, KeptSnapshot, VmKey};
 use sandplane_page_store::DriverInstance;
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
@@ -49,6 +49,7 @@ pub(crate) struct MachineState {
 pub(crate) struct Records {
     pub(crate) agents: BTreeSet<AgentKey>,
     pub(crate) stored_snapshots: BTreeMap<VmKey, KeptSnapshot>,
+    pub(crate) handovers: BTreeMap<VmKey, Handover>,
 }
 
 /// A copy of a machine's disk. The default is an empty disk.

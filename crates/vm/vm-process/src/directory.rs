@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::Pid;
-use sandplane_lifecycle::{KeptSnapshot, VmKey};
+use sandplane_lifecycle::{Handover, KeptSnapshot, VmKey};
 use sandplane_vm::Device;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +18,7 @@ use crate::process::{PidScope, ProcessRecord};
 const VMS_DIRECTORY: &str = "vms";
 const RECORD_FILE: &str = "process.json";
 const BASE_MANIFEST_FILE: &str = "base-manifest";
+const HANDOVER_FILE: &str = "handover.json";
 const STORED_SNAPSHOT_FILE: &str = "snapshot.json";
 /// The standard error of the VM's process, which writes to it only when it ends.
 pub(crate) const ERROR_LOG_FILE: &str = "error.log";
@@ -97,6 +98,15 @@ impl VmDirectory {
     /// Does nothing if the VM has been destroyed. The file needs no sync, since a power loss ends the VM.
     pub(crate) fn write_base_manifest(&self, data: &[u8]) -> io::Result<()> {
         ignore_missing(fs::write(self.path.join(BASE_MANIFEST_FILE), data)).map(drop)
+    }
+
+    pub(crate) fn read_handover(&self) -> io::Result<Option<Handover>> {
+        read_json(&self.path.join(HANDOVER_FILE))
+    }
+
+    /// The file needs no sync, since a power loss ends the VM.
+    pub(crate) fn write_handover(&self, handover: &Handover) -> io::Result<()> {
+        fs::write(self.path.join(HANDOVER_FILE), serde_json::to_vec(handover)?)
     }
 
     pub(crate) fn read_stored_snapshot(&self) -> io::Result<Option<KeptSnapshot>> {

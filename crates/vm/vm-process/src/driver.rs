@@ -17,7 +17,7 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use sandplane_lifecycle::{
-    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, VmKey, VmPlatform, VmSize,
+    DestroyPermit, Handover, Instant, KeptSnapshot, LeasePeriod, VmKey, VmPlatform, VmSize,
 };
 use sandplane_page_store::{DriverInstance, validate_geometry};
 use sandplane_runtime_tokio::{read_boot_clock, run_blocking};
@@ -397,6 +397,20 @@ impl VmDriver for ProcessDriver {
     async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         let directory = VmDirectory::new(&self.host.config.data_dir, key);
         run_blocking(move || directory.read_stored_snapshot()).await.ok()?
+    }
+
+    async fn write_handover(&self, key: &VmKey, handover: Handover) -> Result<(), VmError> {
+        let guard = self.host.locks.lock(key).await;
+        let write = move |host: &Host| host.get_directory(&guard).write_handover(&handover);
+        self.run_job(write)
+            .await
+            .map_err(describe_failure(format!("keep the handover of VM {key}")))
+    }
+
+    async fn read_handover(&self, key: &VmKey) -> Result<Option<Handover>, VmError> {
+        let directory = VmDirectory::new(&self.host.config.data_dir, key);
+        let result = run_blocking(move || directory.read_handover()).await;
+        result.map_err(describe_failure(format!("read the handover of VM {key}")))
     }
 
     async fn write_base_manifest(&self, key: &VmKey, data: Bytes) -> Result<(), VmError> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use roaring::RoaringBitmap;
 use sandplane_lifecycle::{
-    ClusterId, DestroyPermit, HostId, Incarnation, Instant, KeptSnapshot, LeasePeriod,
+    ClusterId, DestroyPermit, Handover, HostId, Incarnation, Instant, KeptSnapshot, LeasePeriod,
     NetworkPolicy, SnapshotId, VmKey, VmPlatform, VmSize,
 };
 use sandplane_runtime::{Request, Response};
@@ -94,6 +94,10 @@ pub trait VmDriver: Send + Sync {
     ) -> Result<(), VmError>;
     /// Returns a snapshot that `write_stored_snapshot` has kept. It need not be the latest.
     async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot>;
+    /// Keeps `handover` with the VM's files for as long as the VM's process exists.
+    async fn write_handover(&self, key: &VmKey, handover: Handover) -> Result<(), VmError>;
+    /// Returns what `write_handover` has kept.
+    async fn read_handover(&self, key: &VmKey) -> Result<Option<Handover>, VmError>;
     /// Keeps the manifest of the snapshot from which the VM was restored with its files, if it can.
     async fn write_base_manifest(&self, _key: &VmKey, _data: Bytes) -> Result<(), VmError> {
         Ok(())

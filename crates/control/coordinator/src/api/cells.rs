@@ -104,7 +104,7 @@ pub(super) async fn apply_step(
     describe_cell(&state).map(Json)
 }
 
-/// List the used session ids that a later cell takes from this one, deleted ones included.
+/// List the used session ids that a later cell takes from this one, deleted ones included, or those that this one has left to an earlier cell.
 #[utoipa::path(
     get, path = "/v1/cell/exports/{number}", params(("number" = u8, Path)),
     responses((status = 200, description = "The ids", body = api::ExportedIds), (status = "default", description = "Error", body = ApiError))
@@ -114,7 +114,8 @@ pub(super) async fn export_ids(
     Checked(Path(target)): Checked<Path<CellNumber>>,
 ) -> Result<Json<api::ExportedIds>, ApiError> {
     let state = read_archived_region(&node).await?;
-    let own_number = state.get_cell_number().filter(|_| state.has_removed_records());
+    let own_number =
+        state.get_cell_number().filter(|own| *own < target && state.has_removed_records());
     let work = CpuWork::Serialize(ID_BYTES * state.count_sessions(SessionState::Idle) as u64);
     let export = node.runtime.compute(work, move || state.export_ids(target));
     let mut ids = export.await.map_err(to_api_error)?;

@@ -189,7 +189,7 @@ async fn make_active(
             Ok(Ok(accepted)) => match wait_for_binding(node, id, accepted).await {
                 Ok((session, eviction_count)) if session.state == SessionState::Active => {
                     if request.options.allow_rollback {
-                        Box::pin(store_rollback_hint(node, id)).await;
+                        Box::pin(store_rollback_hint(node, id)).await?;
                     }
                     publish_event(|| ReturnedBinding(id.clone(), session.epoch));
                     return Ok((session, eviction_count));

@@ -121,6 +121,30 @@ fn cell_that_is_imported_from_a_backup_creates_nothing_until_it_has_the_current_
     });
 }
 
+#[test]
+fn imported_cell_owns_the_id_of_a_session_that_it_has_lost() {
+    for index in [0, 1] {
+        run_test(3, async |fixture| {
+            fixture.add_cell(1).await.unwrap();
+            let (cluster, number) = (&fixture.clusters[index], CellNumber(index as u8 + 1));
+            let backup = cluster.client.export_backup().await.unwrap();
+            let mut ids = (0..).map(|number| format!("s{number}").parse::<SessionId>().unwrap());
+            let id = ids
+                .find(|id| {
+                    [2, 3].map(|last| id.compute_owner(CellNumber(last))) == [number, CellNumber(3)]
+                })
+                .unwrap();
+            assert_eq!(try_create(&cluster.client, &id).await, None);
+            fixture.add_cell(2).await.unwrap();
+            cluster.recover(Some(backup)).await;
+            fixture.synchronize().await.unwrap();
+            assert!(cluster.read_state(|state| state.get_session(&id).is_none()));
+            assert!(try_create(&fixture.clusters[2].client, &id).await.is_some());
+            assert_eq!(cluster.read_state(|state| state.check_ownership(&id)), Ok(()));
+        });
+    }
+}
+
 /// Imports a backup of the cluster at `index` that was taken before cell 2 was added, and after the region was
 /// founded if `is_founded`.
 fn check_import_of_early_backup(index: usize, is_founded: bool) {

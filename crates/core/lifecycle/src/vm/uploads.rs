@@ -144,16 +144,17 @@ impl VmMachine {
         assignment.is_rewrite_required || self.damage != Damage::None || self.is_parent_untracked
     }
 
+    /// Returns an id that no upload of the VM exceeds, and that each later upload does.
+    pub fn get_last_upload_id(&self, host: &HostView) -> SnapshotId {
+        SnapshotId { vm: self.key.vm, incarnation: host.incarnation, sequence: self.upload_count }
+    }
+
     pub(super) fn start_upload(&mut self, assignment: Arc<Assignment>, host: &HostView) -> Action {
         self.checkpoints.mark_unsaved();
         self.start_examination(host);
         self.background.is_checking_upload = false;
         self.upload_count += 1;
-        let id = SnapshotId {
-            vm: self.key.vm,
-            incarnation: host.incarnation,
-            sequence: self.upload_count,
-        };
+        let id = self.get_last_upload_id(host);
         let is_rewrite = self.is_rewrite_required(&assignment);
         self.upload = Some(Upload {
             id,

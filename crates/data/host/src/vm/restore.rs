@@ -104,13 +104,20 @@ async fn finish_restore(
     device_state: Bytes,
     assignment: &Assignment,
 ) -> Result<(), StartError> {
-    let device_state = match assignment.migration {
+    let (device_state, handover) = match assignment.migration {
         Some(vms) => {
             receive_vm(host, slot, vm, assignment, vms).await.map_err(StartError::Migration)?
         }
-        None => device_state,
+        None => (device_state, None),
     };
-    let finish = vm.finish_restore(device_state, assignment.saved_id());
+    let finish = async {
+        vm.finish_restore(device_state, assignment.saved_id()).await?;
+        // The report of this restore can destroy the source, so a recovery must not take the VM for disposable.
+        match handover.filter(|_| !is_bug_planted("r34_recovery_destroys_destination")) {
+            Some(handover) => host.driver.write_handover(&slot.key, handover).await,
+            None => Ok(()),
+        }
+    };
     Ok(run_driver_phase(host, slot, RestorePhase::DeviceState, finish).await?)
 }
 

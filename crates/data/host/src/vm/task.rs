@@ -279,6 +279,24 @@ async fn measure_dirty_sizes(
     Ok(DirtySizes { unsaved_bytes: vm.count_dirty_pages(saved).await?.map(to_bytes), total_bytes })
 }
 
+async fn read_contents(host: &Host, slot: &VmSlot, vm: &dyn Vm) -> Result<VmContents, VmError> {
+    let (is_assigned, has_version6_rules) = host.with_machine(slot, |machine, view| {
+        (machine.assignment().is_some(), view.has_version6_rules)
+    });
+    let (has_run, size) = (vm.has_run().await?, vm.geometry().size);
+    // Only the contents of a VM without an assignment are reported.
+    if is_assigned {
+        return Ok(if has_run { VmContents::Unknown } else { VmContents::Disposable });
+    }
+    if has_run {
+        return Ok(VmContents::Traced(size, read_vm_origin(vm).await?.into()));
+    }
+    Ok(match host.driver.read_handover(&slot.key).await?.filter(|_| has_version6_rules) {
+        Some(handover) => VmContents::Received(size, read_vm_origin(vm).await?.into(), handover),
+        None => VmContents::Disposable,
+    })
+}
+
 async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, VmError> {
     if let Some(stored) = host.driver.read_stored_snapshot(&slot.key).await {
         slot.observe(Observation::EarlierUpload(stored), host.runtime.now());
@@ -289,13 +307,7 @@ async fn find_vm(host: &Arc<Host>, slot: &Arc<VmSlot>) -> Result<Observation, Vm
             slot.machine.lock().observe(Observation::Located, host.runtime.now());
             host.changed_vms.insert(&slot.key);
             let is_frozen = vm.is_frozen().await?;
-            let is_assigned = slot.machine.lock().assignment().is_some();
-            let contents = match vm.has_run().await? {
-                // Only the contents of a VM without an assignment are reported.
-                true if is_assigned => VmContents::Unknown,
-                true => VmContents::Traced(vm.geometry().size, read_vm_origin(&*vm).await?.into()),
-                false => VmContents::Disposable,
-            };
+            let contents = read_contents(host, slot, &*vm).await?;
             drop(start_paging(host, slot, &vm, None));
             *slot.vm.lock() = Some(vm);
             Ok(Observation::Found { is_frozen, contents })

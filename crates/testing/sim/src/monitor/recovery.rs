@@ -266,6 +266,12 @@ impl SessionTruth {
                 self.base = None;
             }
             self.vms.iter_mut().for_each(|(other, vm)| vm.is_discarded = *other != id);
+            // The consent activates a migration's destination, if that has received its last round.
+            if let Some(vm) =
+                self.vms.get_mut(&id).filter(|_| self.migration.destinations.contains(&id))
+            {
+                vm.was_activated |= vm.restored_from.is_some();
+            }
         }
         if adopted_id.is_some() || (is_active && previous.state() == SessionState::Resuming) {
             self.lost_record = None;

@@ -48,7 +48,7 @@ async fn store_unarchived_checkpoint(script: &Script) -> Vec<String> {
     keys
 }
 
-fn crash_vms(script: &Script, host_number: usize) {
+pub(crate) fn crash_vms(script: &Script, host_number: usize) {
     let vms = script.cluster.get_vms(host_number);
     vms.get_vms().iter().for_each(|vm| vms.crash_vm(vm.key()));
 }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use sandplane_lifecycle::{
-    DestroyPermit, Instant, KeptSnapshot, LeasePeriod, NetworkPolicy, SnapshotId, VmKey,
+    DestroyPermit, Handover, Instant, KeptSnapshot, LeasePeriod, NetworkPolicy, SnapshotId, VmKey,
 };
 use sandplane_runtime::{Request, Response};
 use sandplane_vm::{
@@ -88,6 +88,14 @@ impl VmDriver for WindowDriver {
 
     async fn read_stored_snapshot(&self, key: &VmKey) -> Option<KeptSnapshot> {
         self.0.read_stored_snapshot(key).await
+    }
+
+    async fn write_handover(&self, key: &VmKey, handover: Handover) -> Result<(), VmError> {
+        self.0.write_handover(key, handover).await
+    }
+
+    async fn read_handover(&self, key: &VmKey) -> Result<Option<Handover>, VmError> {
+        self.0.read_handover(key).await
     }
 
     fn set_lease(&self, period: LeasePeriod, deadline: Instant) {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -28,7 +27,6 @@ use crate::node::Node;
 
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
-const HINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RecoveryError {
@@ -161,6 +159,11 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();
     let is_missing = |name: &TemplateName| state.templates().all(|it| it.name != *name);
     for template in engine.read_template_records(is_missing).await? {
+        // The record outlives its build.
+        let (name, upload_id) = template.get_upload();
+        if state.is_upload_abandoned(name, upload_id) {
+            continue;
+        }
         node.propose(RecoveryCommand::Recover(RecoveryStep::RecordTemplate(template.into())))
             .await??;
     }
@@ -311,12 +314,20 @@ async fn search_recovered_session(node: &Node, session: &Session) -> Result<(), 
 }
 
 /// Stores that a rollback has continued on the VM that now serves `id`. Until that VM's next manifest says
-/// so, an import without this hint would replace it with a discarded VM that has a higher id.
-pub(crate) async fn store_rollback_hint(node: &Node, id: &SessionId) {
-    if let Some(hint) = node.read(|state| state.get_session(id)?.get_rollback_hint()) {
-        let write = async { wait_for_engine(node).await.write_record_hint(&hint).await };
-        if !matches!(node.runtime.timeout(HINT_TIMEOUT, write).await, Ok(Ok(()))) {
-            tracing::warn!(session = %id, "cannot store the hint of a rollback");
-        }
-    }
+/// so, an import without this hint would replace it with a discarded VM that has a higher id. So the rollback
+/// is not confirmed without it.
+pub(crate) async fn store_rollback_hint(node: &Node, id: &SessionId) -> Result<(), ApiError> {
+    let Some(hint) = node.read(|state| state.get_session(id)?.get_rollback_hint()) else {
+        return Ok(());
+    };
+    let write = async { wait_for_engine(node).await.write_record_hint(&hint).await };
+    let error = match node.runtime.timeout(STORE_TIMEOUT, write).await {
+        Ok(Ok(())) => return Ok(()),
+        _ if is_bug_planted("r14_rollback_precedes_hint") => return Ok(()),
+        Ok(Err(error)) => error.into(),
+        Err(_) => RecoveryError::Timeout,
+    };
+    Err(ErrorCode::Unavailable.with_message(format_args!(
+        "cannot store the rollback of session {id}: {error}; repeat the resume with allow_rollback"
+    )))
 }

@@ -128,8 +128,10 @@ impl<'a> Replayer<'a> {
             if state.is_log_lost() && timeline < position.timeline {
                 return Err(ReplayError::Replaced(position.timeline));
             }
+            // A later timeline that has commands begins above the backup, or with an import.
+            let is_comparable = timeline == position.timeline || end.is_opening();
             if (timeline > position.timeline
-                || state.get_confirmed_archive_index() > position.index)
+                || (is_comparable && state.get_confirmed_archive_index() > position.index))
                 && !state.is_timeline_abandoned(timeline)
             {
                 return Err(ReplayError::Outdated {
@@ -333,8 +335,7 @@ fn check_host_position(
     end: ArchivePosition,
 ) -> Result<bool, ReplayError> {
     let archived = evidence.position.as_ref().and_then(|position| position.log.archived);
-    match archived.filter(|position| position.timeline > end.timeline || position.index > end.index)
-    {
+    match archived.filter(|position| position.is_later_than(end)) {
         Some(ArchivePosition { timeline, .. }) if !state.is_timeline_abandoned(timeline) => {
             Err(ReplayError::Outdated { source_name: format!("host {host}"), timeline })
         }

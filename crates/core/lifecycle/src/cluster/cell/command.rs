@@ -18,7 +18,7 @@ pub enum CellCommand {
     /// Copies the first cell's members, unless they are outdated. The cell then creates no id of a later one.
     #[tag(3)]
     SetRegion(Region),
-    /// Records that these ids stay in the given cell.
+    /// Records that these ids stay in the given cell. From rules version 6 on, that can be this one.
     #[tag(4)]
     ImportIds(CellNumber, Vec<SessionId>),
     /// Records that all ids of this former owner are imported. The cell then creates its other ones.

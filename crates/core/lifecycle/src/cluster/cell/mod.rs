@@ -79,7 +79,8 @@ pub(crate) struct CellFields {
     /// The ids that were used before this cell owned them, each with the cell that holds it.
     #[tag(5)]
     imported_ids: OrdMap<SessionId, CellNumber>,
-    /// The ids whose create was in progress or had failed when another cell took them. They stay here.
+    /// The ids whose create was in progress or had failed when another cell took them, and those whose
+    /// record an import has lost since. They stay here.
     #[tag(6)]
     retained_ids: OrdSet<SessionId>,
     /// Whether it had any session when a later cell was added.
@@ -206,10 +207,16 @@ impl ClusterState {
 
     /// Returns the used ids that `target` took when it was added, by the cell that holds them. Those
     /// that have only a tombstone are missing. It scans all sessions.
+    ///
+    /// For an earlier `target`, it returns the ids that this cell has left to that one.
     pub fn export_ids(
         &self,
         target: CellNumber,
     ) -> Result<BTreeMap<CellNumber, BTreeSet<SessionId>>, Refusal> {
+        if self.get_cell_number().is_some_and(|own_number| target < own_number) {
+            let ids = self.cell.imported_ids.iter().filter(|(_, holder)| **holder == target);
+            return Ok(BTreeMap::from([(target, ids.map(|(id, _)| id.clone()).collect())]));
+        }
         let own_number = (self.get_cell_number())
             .filter(|own_number| *own_number < target && target <= self.cell.region.get_last_cell())
             .ok_or_else(|| refuse(format_args!("the cluster knows of no later cell {target}")))?;
@@ -227,6 +234,24 @@ impl ClusterState {
             ids.entry(*holder).or_default().insert(id.clone());
         }
         Ok(ids)
+    }
+
+    /// Returns whether a VM of session `id` must not add a record, because another cell may have that id.
+    ///
+    /// A handover names only the sessions that have a record. The VM of one that an import has lost can
+    /// return after it. Until the region is confirmed, any id of a later cell can be such a one.
+    pub(crate) fn is_reported_id_foreign(&self, id: &SessionId) -> bool {
+        let is_foreign = match self.check_ownership(id) {
+            Ok(()) => false,
+            Err(Refusal::AwaitingRegion) => self.get_cell_number().is_some_and(|own_number| {
+                id.compute_owner(self.cell.region.get_last_cell()) != own_number
+            }),
+            Err(_) => true,
+        };
+        is_foreign
+            && self.has_version6_rules()
+            && !self.get_record(id).is_some_and(|session| session.exists())
+            && !is_bug_planted("r40_reported_vm_claims_foreign_id")
     }
 
     fn has_had_sessions(&self) -> bool {
@@ -360,6 +385,12 @@ impl Transaction<'_> {
     }
 
     fn import_ids(&mut self, holder: CellNumber, ids: Vec<SessionId>) -> Result<(), Refusal> {
+        if self.state.has_version6_rules() && self.state.get_cell_number() == Some(holder) {
+            let lost_ids = ids.into_iter().filter(|id| self.state.get_session(id).is_none());
+            let lost_ids = Vec::from_iter(lost_ids);
+            self.state.cell.retained_ids.extend(lost_ids);
+            return Ok(());
+        }
         self.check_earlier_cell(holder)?;
         if !is_bug_planted("r40_handover_omits_ids") {
             self.state.cell.imported_ids.extend(ids.into_iter().map(|id| (id, holder)));

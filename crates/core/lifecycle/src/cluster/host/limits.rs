@@ -39,9 +39,9 @@ fn validate_report(report: &VmReport) -> Result<(), Refusal> {
             check_limit("the length of the exit reason", reason.as_str().len(), MAX_MESSAGE_BYTES)
         }
         VmEvent::Unassigned(VmContents::Written(size)) => validate_size(*size),
-        VmEvent::Unassigned(VmContents::Traced(size, origin)) => {
-            validate_size(*size).and_then(|()| validate_origin(report, origin))
-        }
+        VmEvent::Unassigned(
+            VmContents::Traced(size, origin) | VmContents::Received(size, origin, _),
+        ) => validate_size(*size).and_then(|()| validate_origin(report, origin)),
         _ => Ok(()),
     }
 }

@@ -7,8 +7,9 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 use crate::cluster::session::{Contact, Eviction, Placement};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    ClusterState, DeadReason, Host, Integrity, LeaseState, LogIndex, Refusal, RulesVersion,
-    SavedSnapshot, Session, SessionSpec, SnapshotId, SnapshotRef, VmContents, VmOrigin, VmSize,
+    ClusterState, DeadReason, Handover, Host, Integrity, LeaseState, LogIndex, Refusal,
+    RulesVersion, SavedSnapshot, Session, SessionSpec, SnapshotId, SnapshotRef, VmContents,
+    VmOrigin, VmSize,
 };
 
 impl Transaction<'_> {
@@ -27,10 +28,21 @@ impl Transaction<'_> {
         }
         let is_other_session =
             session.deleted_at_epoch.is_none() && reporter.vm.0 < session.first_epoch.0;
+        // A snapshot of a destination shows that it was activated.
+        let saved_id = session.saved_id();
+        let handover =
+            contents.get_handover().filter(|_| saved_id.is_none_or(|id| id.vm != reporter.vm));
         // A VM runs only after every earlier VM of its session was retired.
-        let newest_vm = session.activated.as_ref().map(|vm| vm.placement.vm);
+        let newest_vm = match session.get_unconfirmed_destination() {
+            Some((_, adopted)) if handover.is_none() => Some(adopted.get_source_vm()),
+            _ => session.activated.as_ref().map(|vm| vm.placement.vm),
+        };
+        let has_later_save = saved_id.is_some_and(|id| {
+            handover.map_or(id.vm > reporter.vm, |it| it.is_superseded_by(reporter.vm, id))
+        });
         let last_rollback = session.extension().recovery.last_rollback;
-        let is_superseded = newest_vm.max(session.saved_id().map(|id| id.vm)) > Some(reporter.vm)
+        let is_superseded = newest_vm > Some(reporter.vm)
+            || has_later_save
             || last_rollback.is_some_and(|it| it.has_discarded_vm(reporter.vm))
             // A late duplicate of its report must not adopt a VM that was saved and destroyed.
             || session.extension().recovery.adopted_vm >= Some(reporter.vm);
@@ -62,8 +74,10 @@ impl Transaction<'_> {
             && !is_other_session
             && is_leased
             && session.starting.is_none()
+            && handover.is_none_or(|handover| !self.wait_for_source(session, &reporter, handover))
         {
-            self.adopt_for_eviction(session, reporter, size, contents.get_origin(), unix_millis);
+            let origin = contents.get_origin();
+            self.adopt_for_eviction(session, reporter, size, origin, handover, unix_millis);
         }
     }
 
@@ -108,6 +122,7 @@ impl Transaction<'_> {
         placement: Placement,
         size: VmSize,
         origin: Option<&VmOrigin>,
+        handover: Option<&Handover>,
         unix_millis: i64,
     ) {
         // Only the hints of a confirmed store show whether it supersedes the activated VM.
@@ -132,7 +147,12 @@ impl Transaction<'_> {
             return;
         }
         session.stop_awaiting_vm(&placement);
-        session.extension_mut().recovery.adopted_vm = Some(placement.vm);
+        let fields = &mut session.extension_mut().recovery;
+        fields.unconfirmed_destination = handover.map(|it| Box::new((placement.vm, it.clone())));
+        if handover.is_none() {
+            fields.adopted_vm = Some(placement.vm);
+        }
+        self.confirm_destination_without_source(session);
         let base = origin.and_then(|origin| origin.base.as_ref());
         let template = base.filter(|base| base.snapshot_id().is_none());
         self.apply_lineage(session, size, lineage, template);
@@ -155,6 +175,7 @@ impl Session {
     pub(crate) fn has_adopted_vm(&self) -> bool {
         let adopted_vm = self.extension().recovery.adopted_vm;
         self.activated.as_ref().is_some_and(|vm| Some(vm.placement.vm) == adopted_vm)
+            || self.get_unconfirmed_destination().is_some()
     }
 
     /// Gives a fork without a saved snapshot the `base` of its VM, if another session wrote that. No
@@ -175,14 +196,14 @@ impl Session {
         }
     }
 
-    fn await_vm(&mut self, placement: Placement) {
+    pub(super) fn await_vm(&mut self, placement: Placement) {
         let awaited_vm = &mut self.extension_mut().recovery.awaited_vm;
         if awaited_vm.as_ref().is_none_or(|awaited| awaited.vm <= placement.vm) {
             *awaited_vm = Some(placement);
         }
     }
 
-    fn stop_awaiting_vm(&mut self, placement: &Placement) {
+    pub(super) fn stop_awaiting_vm(&mut self, placement: &Placement) {
         if self.extension().recovery.awaited_vm.as_ref().is_some_and(|it| it.is_same_vm(placement))
         {
             self.extension_mut().recovery.awaited_vm = None;

@@ -9,7 +9,7 @@ use super::record_hint::Rollback;
 use super::recovered_spec::RecoveredPlatform;
 use super::replay::ReplayProgress;
 use crate::cluster::session::Placement;
-use crate::{LogIndex, RecordHint, SessionId, SnapshotId, VmId};
+use crate::{Handover, LogIndex, RecordHint, SessionId, SnapshotId, VmId};
 
 /// Part of each session's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -37,6 +37,9 @@ pub(crate) struct SessionFields {
     /// Whether only replays of a whole archive have made it unverified.
     #[tag(8)]
     pub(crate) has_all_saves: bool,
+    /// An adopted destination whose source may still exist. It counts only while that VM is the activated one.
+    #[tag(9)]
+    pub(crate) unconfirmed_destination: Option<Box<(VmId, Handover)>>,
 }
 
 /// Part of each host's record.

@@ -8,6 +8,7 @@
 pub(crate) mod adoption;
 pub(crate) mod backup_check;
 pub(crate) mod command;
+mod destinations;
 mod fields;
 pub(crate) mod lost_log;
 mod policies;
@@ -16,6 +17,7 @@ pub(crate) mod recovered_spec;
 pub(crate) mod replay;
 pub(crate) mod reported_records;
 pub(crate) mod search;
+mod templates;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,7 +40,7 @@ use crate::{
 };
 
 /// More than the lost cluster can have added to any counter after the backup.
-const COUNTER_GAP: u64 = 1 << 32;
+pub(crate) const COUNTER_GAP: u64 = 1 << 32;
 /// Limit on the term by which the wall time raises a floor that is ahead of it. One unit is a millisecond,
 /// so the term rises while the floor is less than 62 times [`COUNTER_GAP`] ahead.
 const MAX_FLOOR_OFFSET: u64 = 1 << 28;

@@ -77,7 +77,7 @@ impl Transaction<'_> {
         }
         let found_template = lineage.and_then(|it| it.template.as_ref()).or(page_source);
         let template = match found_template {
-            Some(template) => self.recover_template(template.clone(), size),
+            Some(template) => self.recover_build(template.clone(), size),
             None => session.spec.template.clone(),
         };
         let platform = &mut session.extension_mut().recovery.platform;

@@ -182,6 +182,10 @@ impl Transaction<'_> {
         });
         let Some(found_id) = found_id else { return Ok(()) };
         let first_epoch = result.get_lineage().map(|it| it.first_epoch).unwrap_or_default();
+        let destination = session.get_unconfirmed_destination();
+        if destination.is_some_and(|(vm, handover)| handover.is_superseded_by(vm, found_id)) {
+            session.retire_activated_vm();
+        }
         match session.activated.as_deref().map(|vm| (vm.placement.clone(), vm.contact)) {
             // The adopted VM holds all that the snapshot does, but its lease can outlast its host.
             Some((placement, Contact::Leased)) if placement.vm >= found_id.vm => {

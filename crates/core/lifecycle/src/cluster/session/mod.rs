@@ -428,6 +428,7 @@ impl Session {
             let is_destination = self.is_migration_destination(placement);
             let intent = match activated {
                 Some(vm) if vm.contact != Contact::Leased => Intent::Hold,
+                Some(_) if self.get_unconfirmed_destination().is_some() => Intent::Hold,
                 Some(ActivatedVm { eviction: Some(eviction), .. }) => {
                     Intent::Evict { attempt: self.attempt, is_forced: *eviction != Eviction::Idle }
                 }

@@ -74,7 +74,15 @@ impl Transaction<'_> {
                 self.effect.unknown_sessions.push(report.session.clone());
                 None
             }
-            VmEvent::Unassigned(VmContents::Written(size) | VmContents::Traced(size, _)) => {
+            VmEvent::Unassigned(
+                VmContents::Written(size)
+                | VmContents::Traced(size, _)
+                | VmContents::Received(size, ..),
+            ) => {
+                // The VM stays frozen, and `fleet verify` lists it.
+                if self.state.is_reported_id_foreign(&report.session) {
+                    return None;
+                }
                 let is_hidden = record.is_some_and(|session| !session.exists());
                 let mut session = self.get_recovered_session(&report.session, *size);
                 // A placeholder's epoch covers removed records, but no VM of a failed create has run.
@@ -140,7 +148,10 @@ impl Transaction<'_> {
             VmEvent::Departing { is_busy } if is_activated => {
                 self.start_departure(session, is_busy, candidates)
             }
-            VmEvent::Present if is_activated && is_current => self.adopt(session, reporter),
+            VmEvent::Present if is_activated && is_current => {
+                self.adopt(session, reporter);
+                self.confirm_destination_without_source(session);
+            }
             VmEvent::Located if is_activated && is_current && self.is_lease_covered(session) => {
                 record_coverage("unconfirmed_vm_adopted");
                 self.adopt(session, reporter);

@@ -126,6 +126,7 @@ impl Transaction<'_> {
     fn accept_adopted_vm(&self, session: &mut Session, epoch: Option<Epoch>) {
         session.activated.iter_mut().for_each(|vm| vm.rollback_epoch = epoch);
         session.count_rollback(None);
+        session.confirm_destination();
         (session.is_unverified, session.has_lost_vm) = (false, false);
         if self.has_version4_rules() {
             session.record_rollback_to_adopted_vm();

@@ -336,3 +336,54 @@ fn acceptance_of_an_adopted_vm_discards_neither_its_base_nor_an_earlier_session(
         assert_eq!([2, 4, 5].map(is_discarded), [false, false, true]);
     }
 }
+
+#[test]
+fn late_search_replaces_an_unconfirmed_destination_only_with_a_later_capture_of_its_source() {
+    for (sequence, expected) in [(99, Intent::Retire), (100, Intent::Hold)] {
+        let mut fixture = Fixture::new();
+        fixture.recover(None);
+        let last_capture = SnapshotId { sequence, ..create_snapshot_id(1) };
+        let handover = Handover { source_host: parse_name("away"), last_capture };
+        let contents = VmContents::Received(VmSize::DEFAULT, Box::default(), handover);
+        assert_eq!(fixture.report_unassigned("b", 2, contents), Some(Intent::Hold));
+        fixture.commit(RecoveryCommand::RecordLateSearch {
+            session: get_session_id(),
+            unix_millis: 0,
+            result: SearchResult::Manifest(create_manifest(1).into()),
+        });
+        assert_eq!(fixture.get_intent("b", 2), Some(expected));
+    }
+}
+
+#[test]
+fn reported_vm_adds_no_session_whose_id_a_later_cell_has_taken() {
+    let is_session_added = |is_region_confirmed: bool, is_id_retained: bool| {
+        let mut fixture = Fixture::new();
+        fixture.commit(Command::Initialize(parse_name("cell1")));
+        let mut numbers = 2..=CellNumber::MAX.0;
+        let last_cell = numbers
+            .find(|&last| get_session_id().compute_owner(CellNumber(last)) != CellNumber::FIRST);
+        for number in 1..=last_cell.unwrap() {
+            let member = CellMember {
+                cluster: parse_name(&format!("cell{number}")),
+                urls: vec!["url".into()],
+            };
+            fixture.commit(CellCommand::AddMember(member));
+        }
+        fixture.recover(None);
+        if is_id_retained {
+            fixture.commit(CellCommand::ImportIds(CellNumber::FIRST, vec![get_session_id()]));
+        }
+        if is_region_confirmed {
+            fixture.commit(CellCommand::SetRegion(fixture.state.get_region().clone()));
+        }
+        fixture.report_unassigned("b", 1, WRITTEN);
+        fixture.state.get_session(&get_session_id()).is_some()
+    };
+    for is_region_confirmed in [false, true] {
+        let is_foreign_id_added = || is_session_added(is_region_confirmed, false);
+        assert!(!is_foreign_id_added());
+        assert!(run_with_planted_bug("r40_reported_vm_claims_foreign_id", is_foreign_id_added));
+        assert!(is_session_added(is_region_confirmed, true));
+    }
+}

@@ -24,7 +24,8 @@ fn rewritten_session_gets_its_template_and_platform_from_the_lineage() {
         lineage: Some(lineage),
         ..create_manifest(5)
     }));
-    assert_eq!(Vec::from_iter(fixture.state.templates()), [&template]);
+    let build = Template { name: parse_name("base.0000000000000001"), ..template };
+    assert_eq!(Vec::from_iter(fixture.state.templates()), [&build]);
     let refusal = Refusal::NoCompatibleHost(Some(parse_name("qemu_max_1cpu")));
     assert_eq!(fixture.apply(create_rollback(UNIX_MICROS)), Err(refusal));
     fixture.register_linux_host("c");

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{Assignment, MigrationVms, Observation, PeerGrant, UnsavedAges};
+use sandplane_lifecycle::{
+    Assignment, Handover, MigrationVms, Observation, PeerGrant, UnsavedAges,
+};
 use sandplane_protocol::json::read_body;
 use sandplane_protocol::migration::{MIGRATION_PATH, MigrationAccess};
 use sandplane_protocol::rpc::{MAX_MESSAGE_BYTES, check_status, encode_message};
@@ -38,14 +40,14 @@ struct Destination<'a> {
 }
 
 /// Writes every page that the source has written since the saved snapshot to `vm`, and returns the device
-/// state of the frozen source.
+/// state of the frozen source and the record for the next agent.
 pub(crate) async fn receive_vm(
     host: &Host,
     slot: &VmSlot,
     vm: &dyn Vm,
     assignment: &Assignment,
     vms: MigrationVms,
-) -> Result<Bytes, ApiError> {
+) -> Result<(Bytes, Option<Handover>), ApiError> {
     let grant = assignment.migration_grant.clone();
     let PeerGrant { url, token } =
         grant.ok_or_else(|| create_error("the assignment names no source host"))?;
@@ -77,7 +79,7 @@ pub(crate) async fn receive_vm(
             host.observe(slot, Observation::UnsavedWritesReceived(ages));
             host.migration_metrics.record_arrival(total_bytes, elapsed);
             tracing::info!(vm = %slot.key, round_number, total_bytes, frozen_bytes = byte_count, ?elapsed, "migration received");
-            return Ok(round.device_state);
+            return Ok((round.device_state, round.record));
         }
         // A writer that outpaces the link is stopped for the rest.
         let is_converging =

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use sandplane_encoding::Numbered;
-use sandplane_lifecycle::UnsavedAges;
+use sandplane_lifecycle::{Handover, UnsavedAges};
 use sandplane_protocol::migration::MigrationAccess;
 use sandplane_protocol::rpc::{decode_message, encode_message};
 use sandplane_protocol::{ApiError, ErrorCode};
@@ -57,6 +57,9 @@ struct Round {
     /// Empty without `handover`.
     #[tag(3)]
     device_state: Bytes,
+    /// Set with `handover`, except by release 0cb8704b.
+    #[tag(4, hint)]
+    record: Option<Handover>,
 }
 
 fn encode_round(round: Option<&Round>) -> Bytes {

@@ -8,7 +8,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::{SinkExt, StreamExt};
 use http::header::{CONTENT_TYPE, HeaderValue};
 use roaring::RoaringBitmap;
-use sandplane_lifecycle::{HostView, Observation, SnapshotId, VmId, VmMachine};
+use sandplane_lifecycle::{Handover, HostView, Observation, SnapshotId, VmId, VmMachine};
 use sandplane_protocol::migration::PAGES_CONTENT_TYPE;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Response;
@@ -174,7 +174,13 @@ impl Source {
                 .with_message("the VM cannot tell which pages differ from the saved snapshot"));
         }
         let device_state = if is_last { info.device_state.clone() } else { Bytes::new() };
-        let round = Round { pages: info.pages.clone(), handover, device_state };
+        let record = is_last.then(|| Handover {
+            source_host: self.host.identity.host.clone(),
+            last_capture: self
+                .host
+                .with_machine(slot, |machine, view| machine.get_last_upload_id(view)),
+        });
+        let round = Round { pages: info.pages.clone(), handover, device_state, record };
         self.record_progress();
         Ok(encode_round(Some(&latest_round.insert(CapturedRound { number, round, capture }).round)))
     }
