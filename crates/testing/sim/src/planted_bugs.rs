@@ -256,6 +256,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r20_create_ignores_snapshot_damage", ANSWERS_TEST),
     expect_test("r20_slow_peer_is_ignored", ANSWERS_TEST),
     expect_test("r29_unarchived_fork_fails_list", ANSWERS_TEST),
+    expect_test("r33_migrate_accepts_other_host", ANSWERS_TEST),
     expect_test("r36_other_fork_is_repeat", "core/lifecycle/tests/machines/catalog.rs"),
     expect_test("r40_former_owner_creates", CELLS_TEST),
     expect_test("r40_handover_omits_ids", CELLS_TEST),

@@ -107,10 +107,17 @@ pub(super) async fn add_template(
     };
     check_upload_is_stored(&node, &template).await?;
     let accepted = node
-        .propose(CatalogCommand::AddBuild(template, request.tags.clone()))
+        .propose(CatalogCommand::AddBuild(template.clone(), request.tags.clone()))
         .await?
         .map_err(to_api_error)?;
-    Ok((if accepted.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(request)))
+    if accepted.is_new {
+        return Ok((StatusCode::CREATED, Json(request)));
+    }
+    // A repeat moves no tag, so its reply has the current ones.
+    let (name, upload_id) = template.get_upload();
+    let tags = node
+        .read(|state| state.find_build(name, upload_id).map(|build| state.list_build_tags(build)));
+    Ok((StatusCode::OK, Json(api::Template { tags: tags.unwrap_or_default(), ..request })))
 }
 
 /// Fails if the upload of `template` is new, and the cluster's store lacks its manifest. The builder may have

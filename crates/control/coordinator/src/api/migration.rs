@@ -7,6 +7,7 @@ use axum::extract::{Path, State};
 use sandplane_lifecycle::{PlacementCommand, SessionId};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_testpoint::is_bug_planted;
 
 use super::admission::reserve_wait;
 use super::commit;
@@ -30,7 +31,14 @@ pub(super) async fn migrate_session(
     let command = PlacementCommand::Migrate { session, epoch, host: host.clone(), candidates };
     commit(&node, command).await?;
     wait_for_session(&node, &id, (TRANSFER_TIMEOUT, "the migration"), |_, session| {
-        if session.has_migrated_from(epoch) || (host.is_some() && host.as_ref() == session.host()) {
+        // After an abort, another migration from `epoch` can have had another destination.
+        let has_arrived = match &host {
+            Some(host) if !is_bug_planted("r33_migrate_accepts_other_host") => {
+                session.host() == Some(host)
+            }
+            _ => session.has_migrated_from(epoch),
+        };
+        if has_arrived {
             return Some(Ok(()));
         }
         if session.epoch() == epoch && session.get_migration_vms().is_some() {

@@ -139,3 +139,17 @@ fn e2b_create_is_not_confirmed_while_its_key_has_a_sandbox_in_another_cell() {
         assert_eq!(join(create_sandbox(fixture), create_duplicate).await.0, Err(412));
     });
 }
+
+#[test]
+fn session_whose_id_names_a_later_cell_outlasts_that_cell() {
+    run_test(2, async |fixture| {
+        let id: SessionId = "cell2-a".parse().unwrap();
+        fixture.add_cell(0).await.unwrap();
+        fixture.clusters[0].client.create_session(&create_request(&id)).await.unwrap();
+        fixture.add_cell(1).await.unwrap();
+        let (_router, client) = fixture.start_router("router", 0);
+        (0..3).for_each(|index| fixture.clusters[1].kill_replica(index));
+        fixture.world.sleep(10 * SECOND).await;
+        assert_eq!(client.get_session(&id).await.unwrap().id, id);
+    });
+}

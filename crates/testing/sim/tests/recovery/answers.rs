@@ -7,13 +7,14 @@ use sandplane_client::{Client, Device};
 use sandplane_lifecycle::{Generation, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
-    CreateSession, CreateSnapshot, ForkSession, ListSessions, SetIdleTimeout,
+    CreateSession, CreateSnapshot, ForkSession, ListSessions, MigrateSession, SetIdleTimeout,
+    Template,
 };
 use sandplane_runtime::Body;
 use sandplane_runtime_sim::{Bottleneck, MessageAction, ObjectDamage};
-use sandplane_sim::Node;
+use sandplane_sim::{ClusterConfig, Node};
 
-use crate::support::{Script, assert_result};
+use crate::support::{Script, assert_result, run_script_with_config};
 
 const RACE_COUNT: u64 = 20;
 const SLOW_SESSION_BYTES: u64 = 16 << 20;
@@ -217,4 +218,53 @@ fn reported_snapshot_starts_no_session_until_it_is_intact() {
     };
     assert_result(None, is_damage_named, true);
     assert_result(Some("r20_create_ignores_snapshot_damage"), is_damage_named, false);
+}
+
+#[test]
+fn aborted_migration_does_not_return_a_later_one_to_another_host() {
+    let is_confirmed = async |script: &Script| {
+        script.create_session().await;
+        let (cluster, session) = (&script.cluster, script.get_session().await);
+        let mut others =
+            (1..=3).filter(|number| Some(cluster.get_host_id(*number)) != session.host);
+        let [first, second] = [others.next().unwrap(), others.next().unwrap()];
+        let to_request = |number| MigrateSession {
+            epoch: session.epoch,
+            host: Some(cluster.get_host_id(number)),
+        };
+        let leader = cluster.resolve_node(Node::Leader);
+        let follower = cluster.list_replicas().find(|node| *node != leader).unwrap();
+        cluster.kill_node(Node::Host(first));
+        let migrate_elsewhere = async {
+            cluster.world().sleep(Duration::from_millis(100)).await;
+            cluster.set_paused(follower, true, false);
+            let (client, request) = (create_replica_client(script, leader), to_request(second));
+            while client.migrate_session(&script.id, &request).await.is_err() {
+                cluster.world().sleep(Duration::from_millis(100)).await;
+            }
+            cluster.set_paused(follower, false, false);
+        };
+        let (client, request) = (create_replica_client(script, follower), to_request(first));
+        future::join(client.migrate_session(&script.id, &request), migrate_elsewhere)
+            .await
+            .0
+            .is_ok()
+    };
+    for bug in [None, Some("r33_migrate_accepts_other_host")] {
+        let config = ClusterConfig { host_count: 3, ..ClusterConfig::default() };
+        assert_eq!(
+            run_script_with_config(bug, config, is_confirmed).contains(&true),
+            bug.is_some()
+        );
+    }
+}
+
+#[test]
+fn repeated_registration_returns_the_tags_that_select_its_build() {
+    let has_original_tags = async |script: &Script| {
+        let original = script.register_template().await;
+        let repeat = Template { tags: ["other".parse().unwrap()].into(), ..original.clone() };
+        script.client.register_template(&repeat).await.unwrap() == original
+    };
+    assert_result(None, has_original_tags, true);
 }
