@@ -27,9 +27,13 @@ async fn restarted_agent_adopts_its_vms_and_finishes_their_uploads() {
     sandbox.write(Device::Disk, 0, 100).await;
     sandbox.verify().await;
 
+    // The agent saves an adopted VM at once, so the eviction needs new data.
+    sandbox.checkpoint().await;
     cluster.set_upload_bandwidth(Some(ByteSize::kb(20))).await;
+    let min_bytes = cluster.get_uploaded_bytes().await + 10_000;
+    sandbox.write(Device::Disk, 0, 3 * MIB).await;
     sandbox.start_eviction().await;
-    wait_until("the upload has started", async || cluster.get_uploaded_bytes().await > 10_000)
+    wait_until("the upload has started", async || cluster.get_uploaded_bytes().await > min_bytes)
         .await;
     cluster.kill_node(host.as_str()).await.unwrap();
     assert_eq!(cluster.list_vm_pids(&host), vm_pids);
