@@ -92,7 +92,7 @@ or if such a fork's VM is destroyed with contents other than the inherited ones.
 
 An earlier run, of uncommitted code, once reported a fork's VM as destroyed with unsaved writes. Its seed was not recorded, and it has not been reproduced: not in 288 seeds with a family
 and this check, nor in 150 at the commit that had turned forks off, where nearly every run ends at the first lost fork. Seeds 60 to 1,199 did not show it either.
-Nor did seeds 0 to 216 under rules version 6, in 70 of which an import lacked a fork or recovered its snapshot.
+Nor did seeds 0 to 216 and 2,000 to 2,135 under rules version 6, in 124 of which an import lacked a fork or recovered its snapshot.
 
 ## A discarded VM in an import
 
@@ -118,7 +118,7 @@ An import now continues the archive at its counter floor, above every number tha
 ## Outdated copies
 
 Seeds 417 and 638 give all nodes a copy of the bucket from an earlier import, and import again. The copy has the marker that every host knows, and without an archive nothing shows that
-it is outdated. The cluster's bucket is not changed. This remains a limit.
+it is outdated. The cluster's bucket is not changed. This remains a limit. Seed 2,035 of rules version 6 also imports while all replicas and the only host have an outdated copy.
 
 ## Switches
 

@@ -7,6 +7,7 @@ use sandplane_lifecycle::{DeadReason, SessionState};
 use sandplane_runtime_sim::ObjectDamage;
 use sandplane_sim::{Cluster, Node};
 
+use crate::imports::{import_with_host, write_in_two_vms};
 use crate::support::{Script, assert_result};
 
 /// Saves the value 1, takes a backup, checkpoints the value 2, and loses that VM. Returns the backup and
@@ -297,19 +298,7 @@ fn import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one() {
     for is_discarded_vm_saved in [false, true] {
         let read_recovered_value = async |script: &Script| {
             let (cluster, store) = (&script.cluster, script.cluster.store());
-            script.create_idle_session(1).await;
-            let backup = script.client.export_backup().await.unwrap();
-            let import_with_host = async |number| {
-                cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-                cluster.start_node(Node::Host(number));
-                script.import_backup(backup.clone()).await;
-            };
-            script.resume_on_host(1).await.unwrap();
-            script.write_value(2).await;
-            cluster.kill_node(Node::Host(1));
-            script.import_backup(backup.clone()).await;
-            script.accept_rollback().await.unwrap();
-            script.write_value(3).await;
+            let backup = write_in_two_vms(script).await;
             let mut hidden_key = None;
             if is_discarded_vm_saved {
                 let id = script.save_checkpoint().await.saved_snapshot.unwrap().id.to_string();
@@ -319,7 +308,7 @@ fn import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one() {
             cluster.kill_node(Node::Host(2));
 
             store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
-            import_with_host(1).await;
+            import_with_host(script, &backup, 1).await;
             script.wait_for_session_state(SessionState::Evicting).await;
             script.accept_rollback().await.unwrap();
             store.set_writes_denied(cluster.get_machine(Node::Host(1)), false);
@@ -328,7 +317,7 @@ fn import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one() {
             script.save_checkpoint().await;
 
             hidden_key.inspect(|key| store.repair_object(key));
-            import_with_host(2).await;
+            import_with_host(script, &backup, 2).await;
             cluster.world().sleep(Duration::from_secs(30)).await;
             script.accept_rollback().await.unwrap();
             script.read_value().await

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use sandplane_lifecycle::{ClusterState, SessionState, TemplateName};
 use sandplane_protocol::api::CreateSession;
 use sandplane_sim::Node;
@@ -10,6 +11,27 @@ use crate::support::{Script, assert_result};
 
 async fn wait_for_clients(script: &Script) {
     script.wait_for_state(|state| state.recovery_phase().is_none()).await;
+}
+
+/// Imports `backup`, and starts the agent of host `number` only after the loss of the replicas.
+pub(crate) async fn import_with_host(script: &Script, backup: &Bytes, number: usize) {
+    script.cluster.list_replicas().for_each(|node| script.cluster.kill_node(node));
+    script.cluster.start_node(Node::Host(number));
+    script.import_backup(backup.clone()).await;
+}
+
+/// Leaves the value 2 in a VM on host 1, whose agent is stopped, and writes the value 3 in the VM of a rollback
+/// on host 2. Returns a backup from before both.
+pub(crate) async fn write_in_two_vms(script: &Script) -> Bytes {
+    script.create_idle_session(1).await;
+    let backup = script.client.export_backup().await.unwrap();
+    script.resume_on_host(1).await.unwrap();
+    script.write_value(2).await;
+    script.cluster.kill_node(Node::Host(1));
+    script.import_backup(backup.clone()).await;
+    script.accept_rollback().await.unwrap();
+    script.write_value(3).await;
+    backup
 }
 
 #[test]
@@ -68,24 +90,12 @@ fn position_from_before_an_import_does_not_outdate_the_bucket() {
 fn rollback_to_an_older_vm_is_confirmed_only_with_its_hint() {
     let read_value = async |script: &Script| {
         let (cluster, store) = (&script.cluster, script.cluster.store());
-        script.create_idle_session(1).await;
-        let backup = script.client.export_backup().await.unwrap();
-        let import_with_host = async |number| {
-            cluster.list_replicas().for_each(|node| cluster.kill_node(node));
-            cluster.start_node(Node::Host(number));
-            script.import_backup(backup.clone()).await;
-        };
-        script.resume_on_host(1).await.unwrap();
-        script.write_value(2).await;
-        cluster.kill_node(Node::Host(1));
-        script.import_backup(backup.clone()).await;
-        script.accept_rollback().await.unwrap();
-        script.write_value(3).await;
+        let backup = write_in_two_vms(script).await;
         cluster.kill_node(Node::Host(2));
 
         // The older VM is never saved, so no manifest has the rollback.
         store.set_writes_denied(cluster.get_machine(Node::Host(1)), true);
-        import_with_host(1).await;
+        import_with_host(script, &backup, 1).await;
         script.wait_for_session_state(SessionState::Evicting).await;
         wait_for_clients(script).await;
         let interrupt_store = async {
@@ -110,7 +120,7 @@ fn rollback_to_an_older_vm_is_confirmed_only_with_its_hint() {
         };
         futures::future::join(interrupt_store, write).await;
 
-        import_with_host(2).await;
+        import_with_host(script, &backup, 2).await;
         cluster.world().sleep(Duration::from_secs(300)).await;
         store.set_writes_denied(cluster.get_machine(Node::Host(1)), false);
         script.accept_rollback().await.unwrap();
