@@ -31,7 +31,8 @@ async fn restarted_agent_adopts_its_vms_and_finishes_their_uploads() {
     sandbox.checkpoint().await;
     cluster.set_upload_bandwidth(Some(ByteSize::kb(20))).await;
     let min_bytes = cluster.get_uploaded_bytes().await + 10_000;
-    sandbox.write(Device::Disk, 0, 3 * MIB).await;
+    sandbox.write(Device::Memory, 0, MIB).await;
+    sandbox.write(Device::Disk, 0, 2 * MIB).await;
     sandbox.start_eviction().await;
     wait_until("the upload has started", async || cluster.get_uploaded_bytes().await > min_bytes)
         .await;

@@ -30,6 +30,7 @@ const MAX_RESTORE_COUNT: u64 = 3;
 /// One of this many seeds resumes a session just before each replay.
 const TAIL_SEED_INTERVAL: u64 = 4;
 const TAIL_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKWARD_CLOCK_STEP: jiff::SignedDuration = jiff::SignedDuration::from_hours(-24);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Replaces all replicas with ones that start from a backup.
@@ -98,6 +99,13 @@ impl Plan {
                         are_former_replicas_stopped,
                         allows_import,
                     });
+                    // The wall time then no longer exceeds the counters of the previous import. It would
+                    // also delay each expiry beyond its bound.
+                    if is_archive_lost && round > 0 && self.seed % 2 == 1 && !self.has_expiry {
+                        for replica in cluster.list_replicas() {
+                            cluster.get_machine(replica).step_wall_clock(BACKWARD_CLOCK_STEP);
+                        }
+                    }
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;
