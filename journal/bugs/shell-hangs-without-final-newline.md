@@ -1,0 +1,17 @@
+# `session shell` hangs if the piped input has no final newline (open)
+
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `agent/shell_hangs_without_final_newline`, is expected to fail. No fix was tried yet.
+
+**Harm:** `printf 'touch x' | sandplane session shell ID` neither runs the last line nor exits. It prints one BEL per second.
+
+**Promise:** CHANGELOG, "`shell` ends with a piped input"; the fix in 74597855 is incomplete.
+
+**Trigger:** plain use.
+
+**Runs:** 2 of 2 (30 s each), and 2 of 2 exploratory; the control exits with 0.
+
+**Former release:** hangs too.
+
+**Cause:** `crates/sandplane/src/commands/exec.rs:284-288` repeats Ctrl-D, which readline treats as delete-char on a non-empty line.
+
+**Suggested fix:** use no pty if stdin is no terminal, or send a newline first if the last byte was none.
