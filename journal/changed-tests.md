@@ -36,4 +36,4 @@ A model that wrote none of the changes checked each modified or deleted line of 
 The adoption test again writes memory before its eviction, as the check asked.
 
 `planted_recovery_bugs_are_found` then failed: none of its 400 seeds found `r1_restore_repeats_counters`, which needs a wall clock that is behind the previous import's. Its bound is unchanged.
-The odd import seeds without expiry now set all replicas' clocks back by a day before each later import. That only adds a fault, and has had no independent check.
+The odd import seeds without expiry now set all replicas' clocks back by a day before each later import. The test then passed. Another model read both changes, and found them as strict as before.
