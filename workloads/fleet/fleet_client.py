@@ -30,6 +30,7 @@ class Session:
     binding: dict[str, str] | None = None
     unknown_writes: list[Write] = dataclasses.field(default_factory=list)
     has_short_timeout: bool = False
+    has_pending_rollback: bool = False
     is_working: bool = False
     period_task: asyncio.Task[None] | None = None
     idle_time: float | None = None
@@ -56,6 +57,7 @@ class FleetClient:
         self.http = HttpClient(arguments.coordinators.split(","), token)
         self.output = arguments.output.open("a", buffering=1)
         self.counts: collections.Counter[str] = collections.Counter()
+        self.allows_rollback = False
 
     def write_record(self, kind: str, **fields: object) -> None:
         record = {"kind": kind, "time": time.time(), **fields}
@@ -94,6 +96,12 @@ class FleetClient:
             if response.status not in (200, 409):
                 raise RequestFailedError(response.describe_error())
             operation.errors.append(response.describe_error())
+            if self.allows_rollback:
+                current = await self.call_api("GET", f"/v1/sessions/{session.id}", None, operation)
+                if current.body["state"] == "idle" and current.body["rollback_required"]:
+                    session.has_pending_rollback = True
+                    body = {"allow_rollback": True, "epoch": current.body["epoch"]}
+                    continue
             await asyncio.sleep(0.5)
 
     async def call_guest(
@@ -110,6 +118,8 @@ class FleetClient:
         while time.time() < operation.deadline:
             if session.binding is None:
                 await self.resume_session(session, operation)
+            if write and session.has_pending_rollback:
+                await self.call_guest(session, "GET status", b"", operation)
             assert session.binding is not None
             url, token = f"{session.binding['url']}/{path}", session.binding["token"]
             try:
@@ -137,6 +147,11 @@ class FleetClient:
         """Applies the writes of unknown outcome that the `actual` write sequence reveals."""
         while actual > session.model.write_sequence and session.unknown_writes:
             session.model.apply_write(session.unknown_writes.pop())
+        if session.has_pending_rollback:
+            lost_count = session.model.write_sequence - actual
+            self.write_record("rollback", session=session.id, lost_count=lost_count)
+            session.model.roll_back(actual)
+            session.has_pending_rollback, session.unknown_writes = False, []
         if actual != (expected := session.model.write_sequence):
             fields = {"session": session.id, "actual": actual, "expected": expected}
             self.write_record("violation", cause="write_sequence", **fields)
@@ -193,12 +208,13 @@ class FleetClient:
         body = json.dumps({"range": area, "bytes_per_minute": rate}).encode()
         await self.call_guest(session, "PUT background-writes", body, operation)
 
-    async def wait_until_idle(self, session_id: str, delay: float, operation: Operation) -> None:
+    async def wait_until_idle(self, session_id: str, delay: float, operation: Operation) -> bool:
+        """Returns whether all of the session's writes are saved."""
         while True:
             await asyncio.sleep(delay)
             response = await self.call_api("GET", f"/v1/sessions/{session_id}", None, operation)
             if response.body["state"] == "idle":
-                return
+                return not response.body["rollback_required"]
             delay = min(delay * 1.5, 4.0)
 
 

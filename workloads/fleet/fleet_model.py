@@ -36,6 +36,8 @@ class SessionModel:
         ]
         self.pages = array("I", bytes(4 * self.page_count))
         self.write_sequence = 0
+        # The previous pages of each write that is not known to be saved.
+        self.undo_log: list[tuple[int, array[int]]] = []
         self.recent_runs: list[Run] = []
         self.last_write = Run(0, 1)
         size_mib = sandbox["working_set_median_mib"] * self.rng.lognormvariate(0, 0.5)
@@ -76,6 +78,7 @@ class SessionModel:
 
     def apply_write(self, write: Write) -> None:
         (start, length), pool_start = write
+        self.undo_log.append((start, self.pages[start : start + length]))
         self.pages[start : start + length] = array("I", range(pool_start, pool_start + length))
         self.write_sequence += 1
         self.last_write = Run(start, min(length, 64))
@@ -84,9 +87,16 @@ class SessionModel:
     def apply_initial_writes(self) -> None:
         for write in self.resident_writes:
             self.apply_write(write)
-        self.recent_runs = []
+        self.recent_runs, self.undo_log = [], []
         for write in self.first_writes:
             self.apply_write(write)
+
+    def roll_back(self, write_sequence: int) -> None:
+        """Undoes the writes after `write_sequence`, but none that is known to be saved."""
+        while self.write_sequence > write_sequence and self.undo_log:
+            start, pages = self.undo_log.pop()
+            self.pages[start : start + len(pages)] = pages
+            self.write_sequence -= 1
 
     def change_working_set(self) -> None:
         """Replaces a fifth of the runs: 80% by recent writes, and the others by random pages."""

@@ -4,6 +4,7 @@ import bisect
 import collections
 import json
 import lzma
+import math
 import pathlib
 from typing import Any
 
@@ -95,6 +96,22 @@ class Results:
 
     def select_records(self, kind: str, field: str, start: float, end: float) -> list[Record]:
         return [record for record in self.records[kind] if start <= record[field] < end]
+
+    def find_drain_times(
+        self, phase: Record
+    ) -> tuple[dict[str, int], dict[str, float], dict[str, float]]:
+        """Returns each drained host's VM count, and the times at which it was empty and drained."""
+        start, end = phase["start"], phase["start"] + phase["drain_seconds"]
+        vm_counts = self.select_records("drain", "time", start, end)[0]["vm_counts"]
+        empty_times = dict.fromkeys(vm_counts, math.inf)
+        drained_times = dict(empty_times)
+        for record in self.select_records("hosts", "time", start, end):
+            for host, (state, _, is_empty) in record["changes"].items():
+                if host in vm_counts and is_empty:
+                    empty_times[host] = min(empty_times[host], record["time"])
+                if host in vm_counts and state == "drained":
+                    drained_times[host] = min(drained_times[host], record["time"])
+        return vm_counts, empty_times, drained_times
 
     def add_return_steps(self, record: Record) -> None:
         """`control` is the resume without its restore. Each duration uses one clock."""

@@ -8,7 +8,10 @@ import argparse
 import asyncio
 import collections
 import gc
+import json
 import math
+import pathlib
+import pickle
 import random
 import time
 from collections.abc import Coroutine
@@ -22,18 +25,32 @@ REQUEST_INTERVAL = 6.0
 # A wave's idle timeouts are set, and a roll's sessions begin to work, this long before its phase.
 LEAD_SECONDS = 20.0
 WAVE_SECONDS = 10.0
+OPTIONAL_PHASE_FIELDS = {
+    "case": None,
+    "first_drained_host": 0,
+    "undrains_when_drained": False,
+    "uses_evict_call": False,
+    "store_profile": None,
+}
 
 
 class Load:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments, self.client = arguments, FleetClient(arguments)
         workload = self.client.workload
-        self.phases = [{**workload["phase_defaults"], **phase} for phase in workload["phase"]]
+        self.client.allows_rollback = arguments.allow_rollback
+        defaults = OPTIONAL_PHASE_FIELDS | workload["phase_defaults"]
+        self.phases = [
+            defaults | phase
+            for phase in workload["phase"]
+            if arguments.case in (None, phase.get("case"))
+        ]
         self.phase: dict[str, Any] = self.phases[0]
         self.host_count = 0
         self.working: list[Session] = []
         self.waiting: collections.deque[Session] = collections.deque()
         self.idle: list[Session] = []
+        self.expiring: set[Session] = set()
         self.pending_wave_count = 0
         self.rolled_hosts: set[str] = set()
         self.tasks: set[asyncio.Task[None]] = set()
@@ -60,15 +77,29 @@ class Load:
                 session.model.apply_initial_writes()
                 (self.waiting if number < counts["running_count"] else self.idle).append(session)
         random.shuffle(self.waiting)
-        gc.freeze()
+        for session in self.idle:
+            session.model.undo_log.clear()
+
+    def save_state(self, path: pathlib.Path) -> None:
+        state = [*self.waiting, *self.working], self.idle, list(self.expiring)
+        for session in (each for sessions in state for each in sessions):
+            session.period_task, session.is_working = None, False
+        path.write_bytes(pickle.dumps((self.host_count, *state)))
+
+    def load_state(self, path: pathlib.Path) -> None:
+        self.host_count, running, self.idle, expiring = pickle.loads(path.read_bytes())
+        self.waiting.extend(running)
+        for session in expiring:
+            self.start_task(self.expire_session(session))
 
     async def agree_on_start_time(self) -> float:
-        """The first shard to create the session `start-time` sets the start time of all."""
+        """The first shard to create the session `start-PHASE` sets the start time of all."""
+        session_id = f"start-{self.phase['name']}"
         operation = Operation(time.time() + REQUEST_TIMEOUT)
         metadata = {"time": str(time.time() + self.arguments.start_delay)}
-        body = {"id": "start-time", "memory_bytes": 4096, "disk_bytes": 4096, "metadata": metadata}
+        body = {"id": session_id, "memory_bytes": 4096, "disk_bytes": 4096, "metadata": metadata}
         await self.client.call_api("POST", "/v1/sessions", body, operation)
-        response = await self.client.call_api("GET", "/v1/sessions/start-time", None, operation)
+        response = await self.client.call_api("GET", f"/v1/sessions/{session_id}", None, operation)
         return float(response.body["metadata"]["time"])
 
     async def measure_return(self, session: Session, start_time: float) -> None:
@@ -140,7 +171,7 @@ class Load:
             if self.is_ending or not session.is_working:
                 return
             is_first_minute = return_time is not None and time.time() - return_time < 60
-            read_mib = sandbox["working_set_median_mib"] if is_first_minute else 0
+            read_mib = sandbox["first_minute_read_mib"] if is_first_minute else 0
             await self.send_work_request(session, read_mib, write_mib)
             request_time = max(request_time + REQUEST_INTERVAL, time.time())
 
@@ -152,21 +183,31 @@ class Load:
 
     async def expire_session(self, session: Session, wave_time: float | None = None) -> None:
         """Sets an idle timeout that ends at `wave_time`, or else in 3 s, and waits for `idle`."""
+        self.expiring.add(session)
         if session.period_task:
             await session.period_task
         timeout = max(3, round(wave_time - time.time())) if wave_time else 3
-        session.has_short_timeout, session.binding = True, None
-        operation = Operation(time.time() + 600)
-        path = f"/v1/sessions/{session.id}/idle-timeout"
-        await self.client.post_request(path, {"seconds": timeout}, operation)
+        session.binding = None
+        operation, path = Operation(time.time() + 600), f"/v1/sessions/{session.id}"
+        body = {"epoch": session.epoch}
+        if (
+            self.phase["uses_evict_call"]
+            and (await self.client.call_api("POST", f"{path}/evict", body, operation)).status < 300
+        ):
+            timeout = 0
+        else:
+            session.has_short_timeout = True
+            await self.client.post_request(f"{path}/idle-timeout", {"seconds": timeout}, operation)
         due_time = time.time() + timeout
         fields = {"session": session.id, "due": due_time, "is_wave": wave_time is not None}
         self.client.write_record("idle_timeout", **fields)
         await asyncio.sleep(timeout - 3)
         self.pending_wave_count -= wave_time is not None
-        await asyncio.sleep(3)
-        await self.client.wait_until_idle(session.id, 1.0, operation)
+        await asyncio.sleep(min(timeout, 3))
+        if await self.client.wait_until_idle(session.id, 1.0, operation):
+            session.model.undo_log.clear()
         session.idle_time = time.time()
+        self.expiring.remove(session)
         self.idle.append(session)
 
     def balance_sessions(self) -> None:
@@ -223,19 +264,47 @@ class Load:
     async def roll_hosts(self, phase: dict[str, Any], start_time: float) -> None:
         """Every VM of the drained hosts is serving requests. Shard 0 calls the drains."""
         drained_count = round(self.arguments.host_count * phase["drain_share"])
-        host_ids = set(map(format_host_id, range(drained_count)))
+        first_index = phase["first_drained_host"]
+        host_ids = set(map(format_host_id, range(first_index, first_index + drained_count)))
         await asyncio.sleep(start_time - LEAD_SECONDS - time.time())
-        self.rolled_hosts = host_ids
+        self.rolled_hosts |= host_ids
         for session in [each for each in self.waiting if each.host in host_ids]:
             self.waiting.remove(session)
             self.start_period(session)
         await asyncio.sleep(start_time - time.time())
         if self.arguments.shard == 0:
             await self.call_hosts(host_ids, "drain")
-        await asyncio.sleep(start_time + phase["drain_seconds"] - time.time())
-        self.rolled_hosts = set()
+        end_time = start_time + phase["drain_seconds"]
+        while phase["undrains_when_drained"] and host_ids and time.time() < end_time - 2:
+            await asyncio.sleep(2)
+            # A host is undrained one poll after `drained`, so that `record_hosts` has seen it.
+            hosts = await self.list_hosts()
+            if finished := {i for i in host_ids if hosts[i]["state"] != "draining"}:
+                await asyncio.sleep(1.2)
+                await self.undrain_hosts(finished)
+                host_ids -= finished
+        if host_ids:
+            await asyncio.sleep(end_time - time.time())
+            await self.undrain_hosts(host_ids)
+
+    async def undrain_hosts(self, host_ids: set[str]) -> None:
+        self.rolled_hosts -= host_ids
         if self.arguments.shard == 0:
             await self.call_hosts(host_ids, "undrain")
+
+    async def change_store_profile(self, url: str, phase: dict[str, Any]) -> None:
+        """Overrides the fields in the phase's `store_profile` on one store, during the phase."""
+        token, http = self.arguments.admin_token_file.read_text().strip(), self.client.http
+        url, deadline = f"{url}/_admin/v1/profile", phase["end"] + REQUEST_TIMEOUT
+        await asyncio.sleep(phase["start"] - time.time())
+        original = (await http.send_request("GET", url, token, b"", deadline)).body
+        for profile in original | phase["store_profile"], original:
+            data = json.dumps(profile).encode()
+            if (
+                response := await http.send_request("PUT", url, token, data, deadline)
+            ).status > 299:
+                raise RequestFailedError(response.describe_error())
+            await asyncio.sleep(phase["end"] - 0.5 - time.time())
 
     async def record_hosts(self) -> None:
         """Records each change of a host's state, health or emptiness."""
@@ -277,6 +346,10 @@ class Load:
             while sessions:
                 session = sessions.pop()
                 is_compared = True
+                if session in self.idle:
+                    self.idle.remove(session)
+                    self.waiting.append(session)
+                    await self.reset_session(session)
                 try:
                     await self.client.verify_runs(session, session.model.device_runs, operation)
                 except RequestFailedError:
@@ -288,20 +361,29 @@ class Load:
 
     async def run_phases(self) -> None:
         start_time = await self.agree_on_start_time()
-        await self.load_sessions()
+        state_path = self.arguments.state_file
+        if state_path and state_path.exists():
+            self.load_state(state_path)
+        else:
+            await self.load_sessions()
+        gc.freeze()
         for _ in range(round(len(self.waiting) * self.phase["working_share"])):
             self.start_period(self.waiting.pop())
         self.start_task(self.record_progress())
         if self.arguments.shard == 0:
             self.start_task(self.record_hosts())
         running_count = self.client.workload["host"]["running_count"] * self.host_count
+        operator_tasks = []
         for phase in self.phases:
             phase.update(start=start_time, end=start_time + phase["duration"])
             self.client.write_record("phase", host_count=self.host_count, **phase)
             for _ in range(round(running_count * phase["wave_share"])):
                 self.start_task(self.schedule_wave_member(start_time))
             if phase["drain_share"]:
-                self.start_task(self.roll_hosts(phase, start_time))
+                operator_tasks.append(self.start_task(self.roll_hosts(phase, start_time)))
+            if phase["store_profile"] and self.arguments.shard == 0:
+                for url in self.arguments.stores.split(","):
+                    operator_tasks.append(self.start_task(self.change_store_profile(url, phase)))
             start_time = phase["end"]
         for phase in self.phases:
             self.phase = phase
@@ -309,8 +391,11 @@ class Load:
         self.is_ending = True
         sessions = [*self.working, *self.waiting]
         await asyncio.gather(*(each.period_task for each in sessions if each.period_task))
-        await self.audit_sessions()
+        await asyncio.gather(self.audit_sessions(), *operator_tasks)
         self.client.write_record("totals", **self.client.counts)
+        if state_path:
+            await asyncio.gather(*(each.period_task for each in self.expiring if each.period_task))
+            self.save_state(state_path)
 
 
 def main() -> None:
@@ -319,6 +404,11 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, required=True)
     parser.add_argument("--start-delay", type=float, default=20)
     parser.add_argument("--audit-timeout", type=float, default=30)
+    parser.add_argument("--case", help="run only the phases with this `case`")
+    parser.add_argument("--state-file", type=pathlib.Path, help="keeps the models between cases")
+    parser.add_argument("--allow-rollback", action="store_true", help="after a power loss")
+    parser.add_argument("--stores", help="the URLs to which a phase's `store_profile` applies")
+    parser.add_argument("--admin-token-file", type=pathlib.Path, help="of those stores")
     asyncio.run(Load(parser.parse_args()).run_phases())
 
 

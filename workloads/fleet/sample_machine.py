@@ -50,14 +50,16 @@ def read_machine_counters() -> dict[str, int]:
 class ProcessSampler:
     """Sums CPU ticks by program, and for `sandplane` by subcommand."""
 
-    def __init__(self) -> None:
+    def __init__(self, process_id: str | None) -> None:
+        self.process_id = process_id
         self.processes: dict[str, tuple[str, int]] = {}
         self.ticks: collections.Counter[str] = collections.Counter()
 
     def read_counters(self) -> dict[str, int]:
         processes = {}
         resident_pages: collections.Counter[str] = collections.Counter()
-        for pid in filter(str.isdigit, os.listdir("/proc")):
+        pids = [self.process_id] if self.process_id else filter(str.isdigit, os.listdir("/proc"))
+        for pid in pids:
             head, _, tail = read_proc(f"{pid}/stat").rpartition(")")
             if not (fields := tail.split()):
                 continue
@@ -65,7 +67,7 @@ class ProcessSampler:
             if not name:
                 arguments = read_proc(f"{pid}/cmdline").split("\0")
                 name = head.partition("(")[2] if arguments[0] else "kernel"
-                if arguments[0].endswith("sandplane"):
+                if "sandplane" in os.path.basename(arguments[0]):
                     name = arguments[1]
             processes[pid] = name, int(fields[11]) + int(fields[12])
             self.ticks[name] += max(processes[pid][1] - previous_ticks, 0)
@@ -126,8 +128,9 @@ def main() -> None:
     parser.add_argument("--metrics-token-file", type=pathlib.Path)
     parser.add_argument("--probe-addresses", nargs="*", default=[])
     parser.add_argument("--probe-port", type=int, default=7407)
+    parser.add_argument("--process-id", help="count only this process, on a shared machine")
     arguments = parser.parse_args()
-    output, sampler = arguments.output.open("a", buffering=1), ProcessSampler()
+    output, sampler = arguments.output.open("a", buffering=1), ProcessSampler(arguments.process_id)
     round_trips: list[int] = []
     if arguments.probe_addresses:
         probe_arguments = arguments.probe_addresses, arguments.probe_port, round_trips

@@ -7,6 +7,7 @@ import math
 import pathlib
 import re
 import statistics
+import sys
 from collections.abc import Iterable
 
 from fleet_results import Machine, Record, Results
@@ -239,7 +240,7 @@ def format_moves(moves: list[Record], start: float) -> str:
 
 def print_roll(results: Results, phase: Record, network_names: list[str]) -> None:
     start, end = phase["start"], phase["start"] + phase["drain_seconds"]
-    vm_counts = results.select_records("drain", "time", start, end)[0]["vm_counts"]
+    vm_counts, empty_times, drained_times = results.find_drain_times(phase)
     moves = []
     for vms in results.vms.values():
         for vm in vms:
@@ -250,14 +251,6 @@ def print_roll(results: Results, phase: Record, network_names: list[str]) -> Non
                     if is_migration and other["Restore"] < vm["Retire"] and other is not vm:
                         vm["destination"] = other
     moves.sort(key=lambda vm: vm["Retire"])
-    empty_times = dict.fromkeys(vm_counts, math.inf)
-    drained_times = dict(empty_times)
-    for record in results.select_records("hosts", "time", start, end):
-        for host, (state, _, is_empty) in record["changes"].items():
-            if host in vm_counts and is_empty:
-                empty_times[host] = min(empty_times[host], record["time"])
-            if host in vm_counts and state == "drained":
-                drained_times[host] = min(drained_times[host], record["time"])
     print(f"  ROLL of {len(vm_counts)} hosts with {sum(vm_counts.values())} VMs")
     print(f"  VMs retired s {format_percentiles((vm['Retire'] - start for vm in moves), 1, 1)}")
     print(f"  fastest 90%: {format_moves(moves[: len(moves) * 9 // 10], start)}")
@@ -292,6 +285,7 @@ def print_totals(results: Results) -> None:
     for link in records["link"]:
         print(" ", *(f"{name} {value:.1f}" for name, value in link.items() if name != "kind"))
     print(f"  violations {len(records['violation'])} {records['violation'][:5]}")
+    print(f"  rollbacks {len(records['rollback'])}")
     print(f"  compared digests {sum(r.get('compared_digests', 0) for r in records['totals'])}")
     print(f"  audited {collections.Counter(record['is_compared'] for record in records['audit'])}")
     messages: collections.Counter[str] = collections.Counter()
@@ -299,6 +293,44 @@ def print_totals(results: Results) -> None:
         messages.update({f"{machine.role}: {m}": n for m, n in machine.message_counts.items()})
     for message, count in messages.most_common(30):
         print(f"  x{count} {message}")
+
+
+def print_overview(results: Results, name: str, start: float, end: float) -> None:
+    """Prints the main figures in a few lines. A / B is p50 / p99, and a miss is infinite."""
+
+    def format_pair(values: Iterable[float]) -> str:
+        ordered = list(values)
+        return "/".join(f"{compute_percentile(ordered, p) * 1000:.0f}" for p in (0.5, 0.99))
+
+    def sum_rates(counter: str, *roles: str) -> float:
+        machines = (machine for role in roles for machine in results.list_machines(role))
+        return sum(machine.compute_rates(start, end)[counter] for machine in machines)
+
+    returns = results.select_records("return", "start", start, end)
+    cells = [f"all {len(returns)}: {format_pair(r.get('latency', math.inf) for r in returns)}"]
+    counts = collections.Counter(record["class"] for record in returns)
+    for source, count in sorted(counts.items()):
+        latencies = (r.get("latency", math.inf) for r in returns if r["class"] == source)
+        cells.append(f"{source} {count}: {format_pair(latencies)}")
+    print(f"{name}: {'; '.join(cells)} ms")
+    evictions = list_evictions(results, results.select_records("idle_timeout", "due", start, end))
+    stores, scale = ("store", "marker", "archive"), (end - start) / 1024
+    installed_gib = sum_rates("host_installed_kib_total", "host") / 2**20
+    print(
+        f"  hits {100 * counts['own cache'] / max(len(returns), 1):.0f}%,"
+        f" moved {sum(record['host'] != record['previous_host'] for record in returns)},"
+        f" no idle session {len(results.select_records('no_idle_session', 'time', start, end))},"
+        f" eviction {format_pair(each['Retire'] - each['due'] for each in evictions)} ms;"
+        f" store MiB down {sum_rates('downloaded_kib', *stores) * scale:.0f},"
+        f" up {sum_rates('uploaded_kib', *stores) * scale:.0f},"
+        f" GETs {sum_rates('get_requests', *stores) * (end - start):.0f};"
+        f" agents' CPU {sum_rates('ticks.host', 'host') * (end - start) / 100:.1f} s,"
+        f" installed {installed_gib * (end - start):.1f} GiB"
+    )
+    if (phase := results.phases.get(name)) and phase["drain_share"]:
+        vm_counts, *times = results.find_drain_times(phase)
+        empty, drained = (f"{max(each.values()) - start:.1f}" for each in times)
+        print(f"  {sum(vm_counts.values())} VMs: empty after {empty} s, drained after {drained} s")
 
 
 def main() -> None:
@@ -310,9 +342,15 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     results, network_names = Results(arguments.directory), arguments.network_processes.split(",")
-    for name in arguments.phases or results.phases:
+    windows = {
+        name: (
+            results.phases[name.split(":")[0]]["start"],
+            results.phases[name.split(":")[-1]]["end"],
+        )
+        for name in arguments.phases or results.phases
+    }
+    for name, (start, end) in windows.items():
         phase = results.phases[name.split(":")[0]]
-        start, end = phase["start"], results.phases[name.split(":")[-1]]["end"]
         print(f"== {name}, {end - start:.0f} s")
         print_returns(results, start, end, network_names)
         print_requests(results, start, end)
@@ -327,6 +365,12 @@ def main() -> None:
         if phase["drain_share"] and ":" not in name:
             print_roll(results, phase, network_names)
     print_totals(results)
+    print("== overview, p50/p99")
+    for name, window in windows.items():
+        print_overview(results, name, *window)
+    failed_count = sum(record["is_failed"] for record in results.records["retried_request"])
+    print(f"violations {len(results.records['violation'])}, failed work requests {failed_count}")
+    sys.exit(bool(results.records["violation"]))
 
 
 if __name__ == "__main__":
