@@ -1,6 +1,6 @@
-# A hold does not keep an ended command: a migration loses its output, and `exec` exits with 1 (open)
+# A hold does not keep an ended command: a migration loses its output, and `exec` exits with 1
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `agent/migration_loses_output_of_ended_command`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case is `agent/migration_loses_output_of_ended_command`.
 
 **Harm:** the client prints about a third to three quarters of the output, then "no running or recently ended command has Pid(...)", and exits with 1. The command had exited with 0. A script cannot tell that 1 from the command's own. complete streams holds, since it is an error.
 
@@ -16,4 +16,8 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/guest/guest-agent/src/process/table.rs:184` removes ended entries regardless of holds. `crates/sandplane/src/commands/exec.rs:212-213` maps only `data_loss` to exit code 3, and the continuation's error is `not_found`.
 
-**Suggested fix:** turn a continuation's `not_found` into `data_loss` in `CommandEvents`. Keep an entry while it has a live hold; a reader that has the end event must then release its hold.
+**Fix:** an ended command with a hold is kept and not counted, like a running one. Every reader now releases its hold, also after the exit code, and `CommandEvents` turns a continuation's `not_found` into `data_loss`. Ranking held commands last, without the release, was rejected: commands that were read to their end would have competed with the blocked reader's for 30 s.
+
+**Test:** `ended_command_is_kept_while_it_has_a_hold_and_its_removal_is_data_loss` and `reader_repeats_the_release_of_an_ended_command` of the agent. Both failed first.
+
+**Cost:** one more request to the guest for each command. The adapter sends it in the background; `session exec` waits for it, at most 1 s.

@@ -1,6 +1,6 @@
-# `session shell` hangs if the piped input has no final newline (open)
+# `session shell` hangs if the piped input has no final newline
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `agent/shell_hangs_without_final_newline`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case is `agent/shell_hangs_without_final_newline`.
 
 **Harm:** `printf 'touch x' | sandplane session shell ID` neither runs the last line nor exits. It prints one BEL per second.
 
@@ -14,4 +14,8 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/sandplane/src/commands/exec.rs:284-288` repeats Ctrl-D, which readline treats as delete-char on a non-empty line.
 
-**Suggested fix:** use no pty if stdin is no terminal, or send a newline first if the last byte was none.
+**Fix:** that of [the truncated line](shell-truncates-long-input-line.md).
+
+**Test:** that bug's required case covers the same branch.
+
+**Cost:** none further.

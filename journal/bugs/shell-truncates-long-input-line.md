@@ -1,6 +1,6 @@
-# `session shell` truncates a long piped line, runs the rest, and exits with 0 (open)
+# `session shell` truncates a long piped line, runs the rest, and exits with 0
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `agent/shell_truncates_long_input_line`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case is `agent/shell_truncates_long_input_line`.
 
 **Harm:** a line above 4,095 bytes loses its end, and the shell executes the truncated command. The case's file gets 4,072 of 6,000 bytes. Exit code 0, no message.
 
@@ -12,6 +12,10 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Former release:** has it too (3 of 3).
 
-**Cause (read, not proved):** `crates/sandplane/src/commands/exec.rs:293` sends input at once, before readline has left canonical mode. Linux's line discipline discards what exceeds 4,095 bytes of a line, and the write succeeds.
+**Cause:** `crates/sandplane/src/commands/exec.rs:293` sends input at once, before readline has left canonical mode. Linux's line discipline discards what exceeds 4,095 bytes of a line, and the write succeeds.
 
-**Suggested fix:** if stdin is no terminal, run the shell on a pipe without a pty, as ssh does. That also fixes `shell_hangs_without_final_newline`, and needs no repeated Ctrl-D. Otherwise fail on such a line.
+**Fix:** without a terminal on its standard input, `shell` runs `bash -l` on pipes, as `ssh` does. The repeated Ctrl-D is gone.
+
+**Test:** the case, which is required.
+
+**Cost:** a piped shell is not interactive: it has no prompt, echo or aliases, and its standard error is separate.

@@ -1,6 +1,6 @@
-# Regression: `session cp` from a slow pipe fails with the guest's timeout (open)
+# Regression: `session cp` from a slow pipe fails with the guest's timeout
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `agent/slow_source_times_out_copy`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case is `agent/slow_source_times_out_copy`.
 
 **Harm:** `producer | sandplane session cp /dev/stdin ID:file` exits with 3, "the guest has not answered within 60s", if the producer pauses for 60 s. The guest is healthy. No file is written, and the piped data is consumed. The error is visible; low severity.
 
@@ -14,4 +14,8 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/sandplane/src/commands/guest_agent.rs:83-95` (74597855) counts from the last chunk, also while the body waits for the local source.
 
-**Suggested fix:** suspend the timeout while the source's stream is `Pending`.
+**Fix:** the timeout does not run while the body's source is pending.
+
+**Test:** the case, which is required.
+
+**Cost:** none.

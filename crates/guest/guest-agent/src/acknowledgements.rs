@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Body;
 use http::Request;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// A quarter of what an agent retains, so that a prompt reader does not delay its command.
 const STEP_BYTES: u64 = 256 << 10;
@@ -15,13 +15,15 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RENEWAL_COUNT: u32 = 120;
 /// Exceeds the time for which a migration holds a request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A guest refuses the release during an eviction, and keeps its holds if a return cancels that.
+const RELEASE_RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(3), Duration::from_secs(9)];
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadProgress {
     pub(crate) offset: u64,
     /// The reader's buffers are empty, so it would notice a cut at once.
     pub(crate) is_waiting: bool,
-    pub(crate) has_ended: bool,
 }
 
 impl ReadProgress {
@@ -37,7 +39,8 @@ pub struct Acknowledger {
 }
 
 impl Acknowledger {
-    /// Runs until the events are dropped or closed. It needs a task that their reader cannot block.
+    /// Runs until the events are dropped or closed, and then releases their hold. It needs a task that
+    /// their reader cannot block.
     ///
     /// `send_request` delivers a request, which may be repeated, and returns whether it has succeeded.
     pub async fn send_acknowledgements<F: Future<Output = bool>>(
@@ -63,9 +66,13 @@ impl Acknowledger {
                 acknowledged_offset = progress.offset;
             }
         }
-        if !self.progress.borrow().has_ended {
-            // After a failure the hold expires.
-            send_query(String::new()).await.ok();
+        for delay in RELEASE_RETRY_DELAYS {
+            if send_query(String::new()).await == Ok(true) {
+                return;
+            }
+            sleep(delay).await;
         }
+        // After a failure the hold expires.
+        send_query(String::new()).await.ok();
     }
 }

@@ -7,7 +7,8 @@ use tokio::sync::watch;
 
 use crate::acknowledgements::{Acknowledger, ReadProgress};
 use crate::connect::{FrameReader, STREAM_CONTENT_TYPE, encode_message_frame};
-use crate::process::{GAP_MESSAGE, is_gap_event};
+use crate::error::Code;
+use crate::process::{DATA_LOSS_MESSAGE, GAP_MESSAGE, is_gap_event};
 use crate::{EVENT_OFFSETS_HEADER, OFFSET_FIELD, READER_ID_HEADER, REPLAY_OFFSET_HEADER};
 
 /// The path of the call that opens another stream of a command.
@@ -69,7 +70,7 @@ impl CommandEvents {
         let Some((_, sender)) = &self.reader else { return };
         sender.send_if_modified(|progress| {
             let offset = self.replay_offset.unwrap_or(progress.offset);
-            let latest = ReadProgress { offset, is_waiting, has_ended: self.has_exit_code };
+            let latest = ReadProgress { offset, is_waiting };
             latest.is_step_after(std::mem::replace(progress, latest).offset)
         });
     }
@@ -80,16 +81,14 @@ impl CommandEvents {
         let result = self.receive_message().await;
         self.publish_progress(false);
         let mut message = result?;
-        if message["event"]["start"].is_null()
-            && std::mem::take(&mut self.is_at_start)
-            && is_gap_event(&message)
-        {
-            if self.is_continued {
+        if message["event"]["start"].is_null() && std::mem::take(&mut self.is_at_start) {
+            let has_gap = is_gap_event(&message);
+            // The agent removes an ended command together with its output.
+            if self.is_continued && (has_gap || message["error"]["code"] == json!(Code::NotFound)) {
                 self.close_connection();
-                let text = "output was discarded while the command's stream was cut; the command may still run";
-                return Ok(json!({ "error": { "code": DATA_LOSS_CODE, "message": text } }));
+                return Ok(json!({ "error": Code::DataLoss.with_message(DATA_LOSS_MESSAGE) }));
             }
-            self.has_initial_gap = true;
+            self.has_initial_gap |= has_gap;
         }
         // The agent's warning covers only its own connection.
         if self.has_initial_gap

@@ -23,6 +23,7 @@ pub(crate) enum Code {
     StorageFull,
     Unimplemented,
     Unavailable,
+    DataLoss,
     Internal,
 }
 
@@ -41,7 +42,7 @@ impl Code {
             Self::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
             Self::Unimplemented => StatusCode::NOT_IMPLEMENTED,
             Self::Unavailable => StatusCode::BAD_GATEWAY,
-            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::DataLoss | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 }

@@ -29,7 +29,7 @@ use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 pub use crate::relay::relay_stream;
 
 pub use crate::command_store::{CommandStore, StoredCommand};
-pub use crate::supervisor::Supervisor;
+pub use crate::supervisor::{RESTORE_SIGNAL, Supervisor};
 
 /// Name of the virtio-serial port that carries [`HostMessage`]s.
 pub const CONTROL_PORT_NAME: &str = "sandplane.control";
@@ -70,6 +70,9 @@ pub struct Handshake {
     pub nonce: Nonce,
     /// A seed for the kernel's random generator.
     pub entropy: [u8; 32],
+    /// The guest continues from a snapshot, and not after a migration or a freeze.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 /// The settings of a guest's network card.

@@ -12,14 +12,16 @@ use parking_lot::Mutex;
 use rustix::io::retry_on_intr;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, recv, socketpair};
 use rustix::process::{
-    Pid, Resource, Rlimit, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getrlimit, setrlimit,
-    wait, waitid,
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getrlimit,
+    kill_process, setrlimit, wait, waitid,
 };
 
 use crate::command_store::Message;
 
 /// The hard limit on open files of the agent and its commands, as under systemd.
 const HARD_DESCRIPTOR_LIMIT: u64 = 524_288;
+/// Tells the agent that the guest was restored from a snapshot. A process ignores it by default.
+pub const RESTORE_SIGNAL: Signal = Signal::URG;
 
 struct Entry {
     pid: u32,
@@ -54,6 +56,7 @@ impl Entry {
 pub struct Supervisor {
     entries: Mutex<BTreeMap<u64, Entry>>,
     agent_descriptor_limit: Rlimit,
+    agent_pid: Mutex<Option<Pid>>,
 }
 
 impl Supervisor {
@@ -65,7 +68,18 @@ impl Supervisor {
         setrlimit(Resource::Nofile, Rlimit { maximum, ..limit }).ok();
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-        Ok(Self { entries: Mutex::default(), agent_descriptor_limit: limit })
+        Ok(Self {
+            entries: Mutex::default(),
+            agent_descriptor_limit: limit,
+            agent_pid: None.into(),
+        })
+    }
+
+    /// Sends [`RESTORE_SIGNAL`] to the agent, if one runs.
+    pub fn announce_restore(&self) {
+        if let Some(pid) = *self.agent_pid.lock() {
+            kill_process(pid, RESTORE_SIGNAL).ok();
+        }
     }
 
     /// Runs `command` as the agent until it exits, and reaps every other child in the meantime. After
@@ -89,6 +103,7 @@ impl Supervisor {
             let result = self
                 .start_agent(command, agent_socket, &socket)
                 .and_then(|agent_pid| self.reap_children(agent_pid, &socket));
+            *self.agent_pid.lock() = None;
             result.and(socket.shutdown(Shutdown::Read))
         })
     }
@@ -104,6 +119,7 @@ impl Supervisor {
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
         let agent_pid = command.stdin(agent_socket).spawn()?.id();
+        *self.agent_pid.lock() = Pid::from_raw(agent_pid.cast_signed());
         // This closes `agent_socket`, so that a send fails instead of blocking if the agent exits.
         drop(command);
         if let Err(error) = self.send_commands(socket) {

@@ -29,10 +29,8 @@ use crate::{CommandFailed, OutcomeUnknown};
 const EVENT_TIMEOUT: Duration = Duration::from_secs(90);
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
-/// The end-of-file character of a terminal.
-const CONTROL_D: u8 = 4;
-/// It ends only one read, and is lost if the shell changes the terminal's mode before that read.
-const CONTROL_D_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the wait for the release of the command's output, which otherwise expires in the guest.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub(super) struct ShellArguments {
@@ -109,6 +107,10 @@ pub(super) async fn run_shell(
     runtime: Runtime,
     mut arguments: ShellArguments,
 ) -> anyhow::Result<()> {
+    // A terminal would truncate long lines, interpret control characters, and never end the input.
+    if !io::stdin().is_terminal() {
+        return run_bash(client, runtime, arguments, vec!["-l".into()], Input::Pipe).await;
+    }
     let terminal_type = std::env::var("TERM").unwrap_or_else(|_| "xterm".into());
     arguments.variables.insert(0, ("TERM".into(), terminal_type));
     run_bash(client, runtime, arguments, vec!["-i".into(), "-l".into()], Input::Terminal).await
@@ -134,7 +136,7 @@ async fn run_bash(
     let (mut head, body) = agent.exchange_with_timeout(request).await?.into_parts();
     let (mut events, acknowledger) = CommandEvents::new(&mut head.headers, body);
     let has_input_offsets = acknowledger.is_some();
-    let _acknowledgement_task = acknowledger.map(|acknowledger| {
+    let acknowledgement_task = acknowledger.map(|acknowledger| {
         let task_agent = agent.clone();
         agent.runtime.spawn(acknowledger.send_acknowledgements(move |request| {
             let agent = task_agent.clone();
@@ -143,9 +145,7 @@ async fn run_bash(
     });
     let pid = read_event(&agent, &mut events).await?["start"]["pid"].take();
     let process = Process { agent, pid, has_input_offsets };
-    let _raw_mode = (input == Input::Terminal && io::stdin().is_terminal())
-        .then(RawMode::enable)
-        .transpose()?;
+    let _raw_mode = (input == Input::Terminal).then(RawMode::enable).transpose()?;
     let forward_input = async {
         match process.forward_input(input).await {
             Err(error) if !error.is::<AgentRefusal>() => {
@@ -159,14 +159,18 @@ async fn run_bash(
             _ => std::future::pending().await,
         }
     };
-    let result = tokio::select! {
+    let mut result = tokio::select! {
         result = process.print_output(&mut events) => result,
         result = process.forward_signals(input) => result,
         result = forward_input => result,
     };
     if result.as_ref().is_err_and(anyhow::Error::is::<crate::output::StdoutClosed>) {
         process.call_method("SendSignal", json!({ "signal": "SIGNAL_SIGKILL" })).await.ok();
-        return Err(CommandFailed(u8::MAX).into());
+        result = Err(CommandFailed(u8::MAX).into());
+    }
+    drop(events);
+    if let Some(task) = acknowledgement_task {
+        process.agent.runtime.timeout(RELEASE_TIMEOUT, task).await.ok();
     }
     result
 }
@@ -276,16 +280,11 @@ impl Process {
             (tokio::io::stdin(), vec![0; INPUT_CHUNK_BYTES], 0);
         loop {
             let length = match stdin.read(&mut chunk).await {
-                // A terminal fails when it hangs up, and the signal then ends the shell.
-                Err(_) if input == Input::Terminal => return Ok(()),
+                // A terminal ends or fails when it hangs up, and the signal then ends the shell.
+                Ok(0) | Err(_) if input == Input::Terminal => return Ok(()),
                 result => result?,
             };
             match length {
-                0 if input == Input::Terminal => loop {
-                    self.send_input(offset, &[CONTROL_D]).await?;
-                    offset += 1;
-                    self.agent.runtime.sleep(CONTROL_D_INTERVAL).await;
-                },
                 0 => {
                     let request = self.create_request("CloseStdin", json!({}))?;
                     return self.agent.exchange_idempotent(request).await.map(drop);

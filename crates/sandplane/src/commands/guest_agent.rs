@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use axum::body::HttpBody;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
 use sandplane_client::Client;
@@ -76,23 +76,27 @@ impl GuestAgent {
     }
 
     /// Like [`Self::exchange`], but fails once the response is `guest_timeout` later than the last
-    /// chunk that was sent.
+    /// chunk that was sent. A wait for the body's source does not count.
     pub(super) async fn exchange_with_timeout(&self, request: Request) -> anyhow::Result<Response> {
         let (timeout, is_read_only) =
             (self.client.get_guest_timeout(), request.method() == Method::GET);
-        let progress_time = Arc::new(Mutex::new(self.runtime.now()));
+        let progress_time = Arc::new(Mutex::new(Some(self.runtime.now())));
         let request = request.map(|body| {
             if body.size_hint().exact().is_some() {
                 return body;
             }
             let (time, runtime) = (progress_time.clone(), self.runtime.clone());
-            Body::from_stream(
-                body.into_data_stream().inspect(move |_| *time.lock() = runtime.now()),
-            )
+            let mut chunks = body.into_data_stream();
+            Body::from_stream(stream::poll_fn(move |context| {
+                let poll = chunks.poll_next_unpin(context);
+                *time.lock() = poll.is_ready().then(|| runtime.now());
+                poll
+            }))
         });
         let mut exchange = pin!(self.exchange(request));
         loop {
-            let remaining_time = timeout.saturating_sub(self.runtime.now() - *progress_time.lock());
+            let idle_time = progress_time.lock().map(|time| self.runtime.now() - time);
+            let remaining_time = timeout.saturating_sub(idle_time.unwrap_or_default());
             if remaining_time.is_zero() {
                 let error = anyhow!("the guest has not answered within {timeout:?}; see --timeout");
                 return Err(if is_read_only { error } else { error.context(OutcomeUnknown) });

@@ -20,7 +20,11 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With more servers than this, each gets one attempt.
 const MIN_ATTEMPT_COUNT: usize = 3;
 const MAX_QUERY_BYTES: usize = 512;
+/// The reply size of the gateway's own queries, which no common link fragments.
+const EDNS_REPLY_BYTES: u16 = 1232;
 const TRUNCATION_FLAG: u8 = 2;
+/// FORMERR, with which a server refuses EDNS.
+const FORMAT_ERROR_CODE: u8 = 1;
 /// SERVFAIL, NOTIMP and REFUSED, after which another server may answer.
 const FAILURE_CODES: [u8; 3] = [2, 4, 5];
 const STATIC_NAME_TTL_SECONDS: u32 = 60;
@@ -34,6 +38,8 @@ pub(crate) struct Lookup<S> {
     transport: Transport,
     /// A truncated reply is not returned, and the query is repeated over TCP.
     needs_complete_reply: bool,
+    /// A truncated reply with addresses, which is returned if TCP fails.
+    partial_reply: Option<Vec<u8>>,
     attempt_count: usize,
     retry_time: Instant,
 }
@@ -48,6 +54,7 @@ impl<S> Lookup<S> {
             attempts: Vec::new(),
             transport: Transport::Udp,
             needs_complete_reply: false,
+            partial_reply: None,
             attempt_count: 0,
             retry_time: Instant::default(),
         }
@@ -73,8 +80,15 @@ impl<S> Lookup<S> {
     /// Returns a query for the addresses of `name`.
     pub(crate) fn from_name(id: u16, name: &DomainName) -> Self {
         let name = Name::new_unchecked(name.as_str()).into_owned();
-        Self::new(id, Question::new(name, TYPE::A.into(), CLASS::IN.into(), false))
-            .require_complete_reply()
+        let mut lookup =
+            Self::new(id, Question::new(name, TYPE::A.into(), CLASS::IN.into(), false));
+        *lookup.query.opt_mut() = Some(OPT {
+            udp_packet_size: EDNS_REPLY_BYTES,
+            opt_codes: Vec::new(),
+            version: 0,
+            flags: 0,
+        });
+        lookup.require_complete_reply()
     }
 
     pub(crate) fn require_complete_reply(self) -> Self {
@@ -89,15 +103,26 @@ impl<S> Lookup<S> {
     where
         S: HostSocket,
     {
-        if let Some(reply) = self.answer_locally(egress).or_else(|| self.receive_reply(egress)) {
-            if let Some(name) = self.parse_name() {
-                egress.resolutions.record_addresses(name, &parse_addresses(&reply));
-            }
-            return Some(reply);
+        let reply = self.answer_locally(egress).or_else(|| self.receive_reply(egress));
+        let reply = reply.or_else(|| self.start_due_attempts(egress))?;
+        if let Some(name) = self.parse_name() {
+            egress.resolutions.record_addresses(name, &parse_addresses(&reply));
         }
+        Some(reply)
+    }
+
+    /// Returns the reply once all attempts have failed or timed out.
+    fn start_due_attempts<H: HostNetwork<Socket = S>>(
+        &mut self,
+        egress: &mut Egress<H>,
+    ) -> Option<Vec<u8>>
+    where
+        S: HostSocket,
+    {
         while self.attempts.is_empty() || egress.poll_deadline(self.retry_time) {
             if self.attempt_count >= MIN_ATTEMPT_COUNT.max(egress.settings.dns_servers.len()) {
-                return Some(self.encode_reply(RCODE::ServerFailure, &[]));
+                let reply = self.partial_reply.take();
+                return reply.or_else(|| Some(self.encode_reply(RCODE::ServerFailure, &[])));
             }
             // An attempt that waits for bandwidth does not count.
             let attempt = self.start_attempt(egress).transpose()?;
@@ -168,12 +193,18 @@ impl<S> Lookup<S> {
             }
             result => matches!(result, Ok(None)),
         });
-        let is_truncated = reply.as_ref()?.get(2).is_some_and(|it| it & TRUNCATION_FLAG != 0);
-        if is_truncated && self.needs_complete_reply && self.transport == Transport::Udp {
-            (self.attempts, self.attempt_count, self.transport) = (Vec::new(), 0, Transport::Tcp);
-            return None;
+        let Some(&[_, _, flags, code]) = reply.as_ref()?.first_chunk() else { return reply };
+        if !self.needs_complete_reply {
+            return reply;
         }
-        reply
+        if flags & TRUNCATION_FLAG != 0 && self.transport == Transport::Udp {
+            self.partial_reply = reply.filter(|it| !parse_addresses(it).is_empty());
+            self.transport = Transport::Tcp;
+        } else if code & 0xf != FORMAT_ERROR_CODE || self.query.opt_mut().take().is_none() {
+            return reply;
+        }
+        (self.attempts, self.attempt_count) = (Vec::new(), 0);
+        None
     }
 
     fn encode_reply(&self, code: RCODE, addresses: &[Ipv4Addr]) -> Vec<u8> {

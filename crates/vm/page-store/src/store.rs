@@ -67,6 +67,11 @@ impl<S: Storage> PageStore<S> {
         self.lock().missing.clone()
     }
 
+    /// Returns whether a migration's source has sent pages.
+    pub fn has_migrated_pages(&self) -> bool {
+        self.lock().unsaved.iter().any(|pages| !pages.is_empty())
+    }
+
     /// Returns the pages of `device` that are not missing and may be non-zero.
     pub fn list_resident_pages(&self, device: Device) -> RoaringBitmap {
         let pages = self.lock();

@@ -117,8 +117,15 @@ pub(crate) struct StreamOpener {
 impl Channel {
     /// Starts the handshake. The ports must hold no input of an earlier channel. With
     /// `has_new_gateway`, the guest configures its network card and ends its connections.
-    pub(crate) fn open(ports: Arc<Ports>, has_new_gateway: bool) -> io::Result<Self> {
-        let mut handshake = Handshake { nonce: Default::default(), entropy: Default::default() };
+    /// `has_migrated` states that QEMU has loaded a migration's state, and no snapshot.
+    pub(crate) fn open(
+        ports: Arc<Ports>,
+        has_new_gateway: bool,
+        has_migrated: bool,
+    ) -> io::Result<Self> {
+        let is_restored = !has_migrated && !ports.has_guest_answered();
+        let mut handshake =
+            Handshake { nonce: Default::default(), entropy: Default::default(), is_restored };
         getrandom::fill(&mut handshake.nonce).map_err(io::Error::other)?;
         getrandom::fill(&mut handshake.entropy).map_err(io::Error::other)?;
         ports.is_handshake_pending.store(true, Ordering::SeqCst);
@@ -225,7 +232,7 @@ mod tests {
 
     #[test]
     fn guest_is_never_sent_a_time_that_linux_refuses() {
-        let handshake = Some(Handshake { nonce: [1; 16], entropy: [2; 32] });
+        let handshake = Some(Handshake { nonce: [1; 16], entropy: [2; 32], is_restored: true });
         let (epoch, year) = (SystemTime::UNIX_EPOCH, Duration::from_secs(365 * 24 * 3600));
         for (now, expected_time, is_plausible) in [
             (epoch - year, MIN_WALL_TIME, false),

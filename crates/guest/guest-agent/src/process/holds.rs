@@ -2,6 +2,7 @@
 //!
 //! A cut stream loses what was in transit, and its reader notices the cut only after it has emptied
 //! its buffers. The reader's hold keeps that output meanwhile, and delays the command as a stream does.
+//! It ends with the reader's release, with the guest's restore from a snapshot, or by its timeout.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -37,6 +38,10 @@ impl Holds {
 
     pub(super) fn release_hold(&mut self, reader_id: u64) {
         self.0.remove(&reader_id);
+    }
+
+    pub(super) fn release_all_holds(&mut self) {
+        self.0.clear();
     }
 
     /// Removes the expired holds, and starts the timeout of each one that is before

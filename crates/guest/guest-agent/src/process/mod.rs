@@ -30,7 +30,7 @@ use self::descriptors::Record;
 use self::messages::{
     InputEvent, InputRequest, ProcessRequest, SignalName, SignalRequest, UpdateRequest,
 };
-pub(crate) use self::output::{GAP_MESSAGE, is_gap_event};
+pub(crate) use self::output::{DATA_LOSS_MESSAGE, GAP_MESSAGE, is_gap_event};
 use self::output::{OutputStream, StreamOptions};
 pub(crate) use self::table::ProcessTable;
 use crate::account::Account;
@@ -147,9 +147,13 @@ async fn connect_process(
         let request = FrameReader::new(body).require_message::<ProcessRequest>().await?;
         let replay_offset = parse_number(&headers, REPLAY_OFFSET_HEADER.as_str())?;
         let reader_id = parse_number(&headers, READER_ID_HEADER.as_str())?;
-        agent
-            .processes
-            .connect_process(&request.process, StreamOptions { replay_offset, reader_id })
+        // A reader detects a gap itself. Any other client that continues a stream would exit with the
+        // command's code.
+        let is_gap_fatal = reader_id.is_none()
+            && replay_offset.is_some()
+            && headers.contains_key(EVENT_OFFSETS_HEADER);
+        let options = StreamOptions { replay_offset, reader_id, is_gap_fatal };
+        agent.processes.connect_process(&request.process, options)
     };
     encode_output(connect.await, &headers)
 }

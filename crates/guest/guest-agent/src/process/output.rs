@@ -41,6 +41,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const GAP_MESSAGE: &str =
     "sandplane: output was discarded, because no client read it in time";
+pub(crate) const DATA_LOSS_MESSAGE: &str =
+    "output was discarded while the command's stream was cut; the command may still run";
 
 type Event = Result<Value, AgentError>;
 
@@ -62,6 +64,7 @@ struct Cursor {
     reader_id: Option<u64>,
     offset: u64,
     has_gap: bool,
+    is_gap_fatal: bool,
     /// The number of events sent, including the start event.
     event_count: usize,
     /// The value of `offset` after each of the latest events.
@@ -156,6 +159,10 @@ impl State {
     fn read_event(&mut self, id: u64, gap_source: Source) -> Option<Event> {
         let cursor = self.cursors.get_mut(&id)?;
         if cursor.offset < self.file.header.start_offset {
+            if cursor.is_gap_fatal {
+                self.cursors.remove(&id);
+                return Some(Err(Code::DataLoss.with_message(DATA_LOSS_MESSAGE)));
+            }
             (cursor.offset, cursor.has_gap) = (self.file.header.start_offset, true);
             return Some(Ok(create_gap_event(gap_source)));
         }
@@ -191,6 +198,8 @@ pub(super) struct StreamOptions {
     pub(super) replay_offset: Option<u64>,
     /// The stream replaces any earlier one of this reader.
     pub(super) reader_id: Option<u64>,
+    /// Discarded output ends the stream with an error, instead of a notice.
+    pub(super) is_gap_fatal: bool,
 }
 
 #[derive(Clone)]
@@ -258,6 +267,21 @@ impl Output {
         self.state.borrow().is_outcome_sent
     }
 
+    /// Returns whether a reader may still continue a stream of this output.
+    pub(super) fn has_hold(&self) -> bool {
+        let has_hold = |state: &State| state.holds.iter_offsets().next().is_some();
+        if has_hold(&self.state.borrow()) {
+            self.update_state(|_| ());
+        }
+        has_hold(&self.state.borrow())
+    }
+
+    pub(super) fn release_all_holds(&self) {
+        if self.has_hold() {
+            self.update_state(|state| state.holds.release_all_holds());
+        }
+    }
+
     /// Excludes the backlog, which has its own bound.
     pub(super) fn count_retained_bytes(&self) -> u64 {
         let state = self.state.borrow();
@@ -298,7 +322,7 @@ impl Output {
 
     /// Opens a stream of the start event, the output, and the last event.
     pub(super) fn open_stream(&self, id: u64, pid: u32, options: StreamOptions) -> OutputStream {
-        let StreamOptions { replay_offset, reader_id } = options;
+        let StreamOptions { replay_offset, reader_id, is_gap_fatal } = options;
         let (has_input, offset, confirmable_offset) = self.update_state(|state| {
             let (offset, confirmable_offset) = match replay_offset {
                 Some(offset) => (state.find_replay_start(offset), None),
@@ -310,8 +334,14 @@ impl Output {
                 state.holds.renew_hold(reader_id, offset);
             }
             let event_offsets = [offset].into();
-            let cursor =
-                Cursor { reader_id, offset, has_gap: false, event_count: 1, event_offsets };
+            let cursor = Cursor {
+                reader_id,
+                offset,
+                has_gap: false,
+                is_gap_fatal,
+                event_count: 1,
+                event_offsets,
+            };
             state.cursors.insert(id, cursor);
             (state.has_input, offset, confirmable_offset)
         });

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use sandplane_guest_init::{CommandStore, StoredCommand};
+use sandplane_guest_init::{CommandStore, RESTORE_SIGNAL, StoredCommand};
 use serde_json::{Value, json};
 use tokio::net::unix::pipe::Receiver;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::backlog::BacklogBudget;
 use super::descriptors::{
@@ -84,6 +85,7 @@ impl ProcessTable {
                 table.update_store(|store| store.remove_command(key));
             }
         }
+        table.watch_restores()?;
         Ok(table)
     }
 
@@ -111,7 +113,7 @@ impl ProcessTable {
         let pid = child.id().expect("the child has not been awaited");
         let output = self.add_entry(key, pid, &record, files.log);
         let stream =
-            self.open_stream(&output, pid, StreamOptions { replay_offset: None, reader_id });
+            self.open_stream(&output, pid, StreamOptions { reader_id, ..StreamOptions::default() });
         let process = Process::new(key, pid, record, output, streams.input, streams.terminal);
         self.track_process(process, files.record, streams.outputs, StatusSource::Child(child));
         Ok(stream)
@@ -165,28 +167,46 @@ impl ProcessTable {
         });
     }
 
-    /// Ends command `key`, and removes the ended commands that exceed the bounds: first those whose
-    /// exit code was sent to a client, and among them the oldest.
     fn end_process(&self, key: u64, outcome: Outcome) {
+        self.entries.lock().entry(key).and_modify(|entry| {
+            (entry.process, entry.end_time) = (None, read_clock());
+            entry.output.set_outcome(outcome);
+        });
+        self.remove_excess_entries();
+    }
+
+    /// Removes the ended commands that exceed the bounds: first those whose exit code was sent to a
+    /// client, and among them the oldest. One with a hold is kept and not counted, like a running one.
+    fn remove_excess_entries(&self) {
         let mut entries = self.entries.lock();
-        let mut ended = Vec::from_iter(entries.iter().filter(|(_, it)| it.process.is_none()).map(
-            |(&key, entry)| {
-                (!entry.output.is_outcome_sent(), entry.end_time, key, entry.count_retained_bytes())
-            },
-        ));
+        let ended = entries.iter().filter(|(_, it)| it.process.is_none() && !it.output.has_hold());
+        let mut ended = Vec::from_iter(ended.map(|(&key, entry)| {
+            (!entry.output.is_outcome_sent(), entry.end_time, key, entry.count_retained_bytes())
+        }));
         ended.sort_unstable();
-        let Some(entry) = entries.get_mut(&key) else { return };
-        (entry.process, entry.end_time) = (None, read_clock());
-        entry.output.set_outcome(outcome);
-        let mut total_bytes = entry.count_retained_bytes();
+        let mut total_bytes = 0;
         for (index, (_, _, key, byte_count)) in ended.into_iter().rev().enumerate() {
             total_bytes += byte_count;
-            if index + 1 >= MAX_ENDED_COUNT || (total_bytes > MAX_ENDED_BYTES && byte_count > 0) {
+            let is_too_large = index > 0 && total_bytes > MAX_ENDED_BYTES && byte_count > 0;
+            if index >= MAX_ENDED_COUNT || is_too_large {
                 total_bytes -= byte_count;
                 entries.remove(&key);
                 self.update_store(|store| store.remove_command(key));
             }
         }
+    }
+
+    /// Releases all holds at each [`RESTORE_SIGNAL`]: no stream outlasts an eviction, and a fork has
+    /// none of its parent's readers.
+    fn watch_restores(self: &Arc<Self>) -> io::Result<()> {
+        let mut signals = signal(SignalKind::from_raw(RESTORE_SIGNAL.as_raw()))?;
+        let table = Arc::downgrade(self);
+        tokio::spawn(async move {
+            while let Some(table) = signals.recv().await.and_then(|()| table.upgrade()) {
+                table.entries.lock().values().for_each(|entry| entry.output.release_all_holds());
+            }
+        });
+        Ok(())
     }
 
     /// A failure matters only to the next agent, so it is logged.
@@ -226,6 +246,9 @@ impl ProcessTable {
     pub(super) fn acknowledge_output(&self, reader_id: u64, replay_offset: Option<u64>) {
         for entry in self.entries.lock().values() {
             entry.output.acknowledge_output(reader_id, replay_offset);
+        }
+        if replay_offset.is_none() {
+            self.remove_excess_entries();
         }
     }
 

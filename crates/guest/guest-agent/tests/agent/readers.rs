@@ -19,14 +19,21 @@ const LINE_COUNT: u32 = 1_000_000;
 
 /// Starts a command with 7 MB of output. An earlier template's agent ignores the reader's id.
 async fn start_reader(agent: &TestAgent, has_hold: bool) -> (CommandEvents, Option<Acknowledger>) {
+    start_script_reader(agent, &format!("seq {LINE_COUNT}"), has_hold).await
+}
+
+pub(crate) async fn start_script_reader(
+    agent: &TestAgent,
+    script: &str,
+    has_hold: bool,
+) -> (CommandEvents, Option<Acknowledger>) {
     let mut request = Request::post("/process.Process/Start");
     let headers = request.headers_mut().unwrap();
     CommandEvents::add_request_headers(headers, 7);
     if !has_hold {
         headers.remove(READER_ID_HEADER);
     }
-    let message =
-        json!({ "process": { "cmd": "/bin/sh", "args": ["-c", format!("seq {LINE_COUNT}")] } });
+    let message = json!({ "process": { "cmd": "/bin/sh", "args": ["-c", script] } });
     let (mut head, body) =
         agent.open_response(request, encode_frames(&[message])).await.into_parts();
     CommandEvents::new(&mut head.headers, body)
@@ -94,6 +101,65 @@ async fn continuation_that_lacks_output_ends_with_an_error() {
         assert!(events.continue_with(open_continuation(&agent, &events).await));
         assert_eq!(events.read_message().await.unwrap()["error"]["code"], DATA_LOSS_CODE);
     }
+}
+
+#[tokio::test]
+async fn agent_fails_a_continuation_with_a_gap_if_its_client_has_no_reader_id() {
+    let agent = TestAgent::new();
+    let (mut events, _) = start_reader(&agent, false).await;
+    events.read_message().await.unwrap();
+    let (head, body) = events.create_continuation_request().unwrap().into_parts();
+    drop(events);
+    agent.wait_until_idle().await;
+    let mut request = Request::post(head.uri);
+    *request.headers_mut().unwrap() = head.headers;
+    let body = axum::body::to_bytes(body, usize::MAX).await.unwrap().into();
+    let output = agent.open_stream(request, body).await.read_to_end().await;
+    assert_eq!((output.stdout.len(), &output.error["code"]), (0, &json!(DATA_LOSS_CODE)));
+}
+
+#[tokio::test]
+async fn ended_command_is_kept_while_it_has_a_hold_and_its_removal_is_data_loss() {
+    const SCRIPT: &str = "head -c 1000000 /dev/zero";
+    for has_hold in [true, false] {
+        let agent = TestAgent::new();
+        let (mut events, _acknowledger) = start_script_reader(&agent, SCRIPT, true).await;
+        events.read_message().await.unwrap();
+        // A proxy takes all output and the exit code, and loses them.
+        let (head, body) = open_continuation(&agent, &events).await.into_parts();
+        cut_stream(&mut events, &head);
+        axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        for _ in 0..20 {
+            drop(agent.start_script(SCRIPT, json!({})).await);
+        }
+        agent.wait_until_idle().await;
+        if !has_hold {
+            agent.send_request(Request::post("/readers/7/acknowledge"), "").await;
+        }
+        assert!(events.continue_with(open_continuation(&agent, &events).await));
+        let (mut byte_count, mut message) = (0, events.read_message().await.unwrap());
+        while message.get("event").is_some() {
+            byte_count += decode_stdout(&message).len();
+            message = events.read_message().await.unwrap();
+        }
+        let expected = if has_hold { (1_000_000, None) } else { (0, Some(DATA_LOSS_CODE)) };
+        assert_eq!((byte_count, message["error"]["code"].as_str()), expected);
+    }
+}
+
+#[tokio::test]
+async fn reader_repeats_the_release_of_an_ended_command() {
+    let agent = TestAgent::new();
+    let (mut events, acknowledger) = start_script_reader(&agent, "true", true).await;
+    while events.read_message().await.unwrap().get("event").is_some() {}
+    drop(events);
+    let paths = parking_lot::Mutex::new(Vec::new());
+    let fail_once = |request: Request<_>| {
+        paths.lock().push(request.uri().to_string());
+        std::future::ready(paths.lock().len() > 1)
+    };
+    acknowledger.unwrap().send_acknowledgements(fail_once).await;
+    assert_eq!(paths.into_inner(), ["/readers/7/acknowledge"; 2]);
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 
 use crate::fixture::{TestAgent, WAIT_TIMEOUT, encode_frames, wait_until};
 use crate::processes::create_input;
+use crate::readers::start_script_reader;
 
 const SUBREAPER_VARIABLE: &str = "SANDPLANE_TEST_IS_SUBREAPER";
 
@@ -300,6 +301,22 @@ async fn supervisor_without_a_free_thread_reaps_orphans_and_keeps_their_exit_cod
         agent.start_agent().await;
         let output = agent.client.connect_process(&process).await.read_to_end().await;
         assert_eq!(output.end["exitCode"], 7);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restore_releases_a_hold_that_would_otherwise_last() {
+    run_supervised(async |agent| {
+        let script = "head -c 3000000 /dev/zero; touch ended";
+        drop(start_script_reader(&agent.client, script, true).await);
+        wait_until(async || {
+            // The renewal keeps the hold from expiring.
+            agent.client.send_request(Request::post("/readers/7/acknowledge?offset=0"), "").await;
+            agent.supervisor.announce_restore();
+            agent.client.home.join("ended").exists()
+        })
+        .await;
     })
     .await;
 }

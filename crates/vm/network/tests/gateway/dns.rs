@@ -136,6 +136,36 @@ fn truncated_reply_is_repeated_over_tcp_for_a_stream_and_for_the_policy() {
 }
 
 #[test]
+fn policy_uses_edns_and_the_truncated_reply_if_tcp_fails() {
+    let mut fixture = Fixture::default();
+    fixture.gateway.set_policy(allow_only(&["git.example"]));
+    fixture.connect(SERVER, &encode_request("git.example"));
+    let server = fixture.wait_for_peer(0);
+    assert!(Packet::parse(&server.state.borrow().received).unwrap().opt().is_some());
+    answer_query(&server, "203.0.113.1");
+    server.state.borrow_mut().unsent[2] |= 2;
+    // No attempt over TCP gets an answer.
+    for index in 1..=3 {
+        assert_eq!(fixture.wait_for_peer(index).transport, Transport::Tcp);
+    }
+    assert_eq!(fixture.wait_for_peer(4).address, parse(SERVER));
+}
+
+#[test]
+fn policy_repeats_its_query_without_edns_after_a_format_error() {
+    let mut fixture = Fixture::default();
+    fixture.gateway.set_policy(allow_only(&["git.example"]));
+    fixture.connect(SERVER, &encode_request("git.example"));
+    let server = fixture.wait_for_peer(0);
+    answer_query(&server, "203.0.113.9");
+    server.state.borrow_mut().unsent[3] |= 1;
+    let server = fixture.wait_for_peer(1);
+    assert!(Packet::parse(&server.state.borrow().received).unwrap().opt().is_none());
+    answer_query(&server, "203.0.113.1");
+    assert_eq!(fixture.wait_for_peer(2).address, parse(SERVER));
+}
+
+#[test]
 fn new_policy_with_domains_keeps_the_open_connections_that_it_allows() {
     let deny_name = |name| serde_json::from_value(json!({ "deny_out": [name] })).unwrap();
     // The second connection claims the name for an address that the name does not have.

@@ -293,7 +293,8 @@ impl Controller {
             machine.ports.send_time();
         } else {
             self.gateway.set_ports(machine.ports.clone());
-            let channel = Channel::open(machine.ports.clone(), has_new_gateway)?;
+            let has_migrated = self.launcher.vm.pages.has_migrated_pages();
+            let channel = Channel::open(machine.ports.clone(), has_new_gateway, has_migrated)?;
             self.current_run.send_replace(Some((number, channel.opener.clone())));
             state.run = Some((number, channel));
         }

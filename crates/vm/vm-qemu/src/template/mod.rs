@@ -149,7 +149,7 @@ async fn boot_and_save(
     machine.initialize().await?;
     machine.hide_boot_files(layout).await?;
     machine.resume().await?;
-    let channel = Channel::open(machine.ports.clone(), true)?;
+    let channel = Channel::open(machine.ports.clone(), true, false)?;
     let run_commands = async {
         // It leaves the shell in the guest's page cache, so no session reads it from the disk.
         tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)).await??;

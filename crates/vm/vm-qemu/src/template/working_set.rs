@@ -42,7 +42,7 @@ pub(super) async fn record_working_set(
     machine.hide_boot_files(layout).await?;
     machine.load_state(stream).await?;
     machine.resume().await?;
-    let channel = Channel::open(machine.ports.clone(), true)?;
+    let channel = Channel::open(machine.ports.clone(), true, false)?;
     tokio::select! {
         result = tokio::time::timeout(BOOT_TIMEOUT, run_trial_command(&channel)) => result??,
         () = machine.wait_for_exit() => return Err(io::Error::other("QEMU has exited")),

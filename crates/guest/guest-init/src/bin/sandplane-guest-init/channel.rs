@@ -10,7 +10,7 @@ use rustix::net::sockopt::set_socket_linger;
 use rustix::time::{ClockId, clock_settime};
 use sandplane_guest_init::{
     CONTROL_PORT_NAME, DATA_PORT_NAME, HostMessage, NetworkConfig, Nonce, PORT_WRITE_BYTES,
-    create_agent_socket, create_connection, relay_stream, skip_past_nonce,
+    Supervisor, create_agent_socket, create_connection, relay_stream, skip_past_nonce,
 };
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpSocket;
@@ -33,7 +33,7 @@ const LARGE_SOCKET_BUFFER_BYTES: u32 = 192 << 10;
 /// Bounds the memory of all streams: further ones keep the buffers of `create_agent_socket`.
 static LARGE_BUFFER_PERMITS: Semaphore = Semaphore::const_new(8);
 
-pub(crate) async fn serve_host() -> anyhow::Result<()> {
+pub(crate) async fn serve_host(supervisor: &Supervisor) -> anyhow::Result<()> {
     let mut control_port = BufReader::new(SerialPort::open(CONTROL_PORT_NAME)?);
     let data_port = SerialPort::open(DATA_PORT_NAME)?;
     let random_device = File::open("/dev/urandom")?;
@@ -63,6 +63,9 @@ pub(crate) async fn serve_host() -> anyhow::Result<()> {
                 eprintln!("cannot move the next process id: {error}");
             }
             connection.shutdown().await;
+            if handshake.is_restored {
+                supervisor.announce_restore();
+            }
             connection.spawn(serve_connection(data_port.clone(), handshake.nonce));
         }
     }

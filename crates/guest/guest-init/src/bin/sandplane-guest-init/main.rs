@@ -36,15 +36,15 @@ fn main() -> anyhow::Result<()> {
     if let Err(error) = process_ids::raise_pid_limit() {
         eprintln!("cannot raise the limit on process ids: {error}");
     }
-    let supervisor = Supervisor::new()?;
+    let supervisor: &Supervisor = Box::leak(Box::new(Supervisor::new()?));
     let executable = AgentExecutable::open(boot::INSTALLED_AGENT_PATH.into())?;
-    std::thread::Builder::new().spawn(move || supervise_agent(&supervisor, &executable))?;
+    std::thread::Builder::new().spawn(move || supervise_agent(supervisor, &executable))?;
     // This applies to the calling thread only, so the agent and its commands do not inherit it.
     if let Err(error) = setpriority_process(None, CHANNEL_NICE_VALUE) {
         eprintln!("cannot raise the priority of the channel to the host: {error}");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(channel::serve_host())
+    runtime.block_on(channel::serve_host(supervisor))
 }
 
 /// Restarts the agent whenever it exits, and reaps every other child.
