@@ -62,22 +62,29 @@ Within that quarter the smallest remainder goes first, and a pack does not wait 
 
 ## Migrations
 
-The destination restores a fixed saved snapshot, and the driver has one capture at a time, so no checkpoint can run during a transfer. Before its transfer, a source now still saves the VM:
-while it reads back, if it must rewrite, and for up to half of the age if a migration or an agent's restart has already delayed the due checkpoint.
-It reports that snapshot as `MigrationBase`, whose record replaces the destination's VM in the same command. So no destination can be activated on a former snapshot, whatever is delayed.
+The destination restores a fixed saved snapshot, and the driver has one capture at a time, so a checkpoint and a transfer exclude each other. The source reports a checkpoint as `MigrationBase`,
+whose record replaces the destination's VM in the same command. So no destination can be activated on a former snapshot, whatever is delayed.
 
-| Rejected | Why |
+A first design saved the source only before its transfer. Three more triggers then delayed a checkpoint without a bound, because the phases decided when a save was allowed. Now the deadline decides the phase, at each step:
+a due checkpoint precedes or interrupts the transfer, and has half of the age. If it is not stored by then, the store cannot meet the bound anyway, and the transfer runs to its end.
+Its first round then has every page since the saved snapshot. Round numbers continue, since a delayed duplicate could otherwise give one number to two captures, and the destination would miss the pages between them.
+
+| Rejected, by reasoning | Why |
 |---|---|
 | The API requests a checkpoint between two migrations | It covers neither drains, aborted migrations nor the read-back |
 | The destination restores only once the source is ready | Each migration would take longer, and a late record would need its own fence |
-| A due checkpoint always interrupts the transfer | A VM whose transfer takes over half of the age would never move |
+| A due checkpoint always has priority | On a congested store one is always due, and migration is what ends a roll there |
+| Turns that double after a slow checkpoint | Each turn repeats the transfer, and saves nothing while the store is congested |
+| Two captures at once, and a destination that keeps its former base | It needs no restart, but changes both backends, the collector's roots and the recovery of destinations |
 
-So one transfer can still add its duration, including the destination's restore. A restart needs a free slot beside the replaced VM; without one, the migration is aborted and can be repeated.
+The costs: a VM whose transfer takes over half of the age, even just after a checkpoint, no longer moves. It is aborted after eight restarts, and a drain evicts it. A restart needs a free slot beside the replaced VM.
+The last round is not interrupted, nor is a transfer that follows a checkpoint which a short outage of the store has delayed.
 
+In the reduced `fleet-roll-migrating` (seed 0, simulated) the wave took 32.0 s instead of 30.7 s, with 125 evictions both times. The p99 of cold resumes was 0.27 s instead of 0.29 s.
 ## Checks
 
-- `swarm` samples every session every 100 ms, and requires each acknowledged write to be captured within half of the age (`max_unsaved_age_exceeded`). Time does not count while an upload or a migration
-  is in flight, or a fault keeps the host from capturing or from learning its assignment. No store fault, drain or stalled disk stops that clock by itself, and an agent's restart only until the adoption.
+- `swarm` samples every session every 100 ms, and requires each acknowledged write to be captured within half of the age (`max_unsaved_age_exceeded`). Time does not count while an upload
+  is in flight, during a migration that has met a slow upload, or a fault keeps the host from capturing or from learning its assignment. No store fault, drain or stalled disk stops that clock by itself, and an agent's restart only until the adoption.
   It does not bound an upload's duration, so scripted tests cover the ranking and the stalled disk. It finds `r23_migrations_cancel_checkpoints`.
   It found neither `r23_restart_resets_age` in 310 seeds with an agent's crash, nor `r23_drain_suspends_age` in about 190 with a drain and a store fault, probably because the load's own evictions and checkpoints save its sessions first.
 - `orderings/unsaved_age.rs` crashes the VM of a user who rewrites one page every second, at 13 different times, and counts the lost

@@ -106,6 +106,9 @@ pub enum VmEvent {
     /// The migration to this destination VM has passed its deadline, or its source has exited.
     #[tag(51)]
     MigrationStalled(VmId),
+    /// Checkpoints have restarted the migration to this destination VM too often. Requires version 6 of the rules.
+    #[tag(52)]
+    MigrationTooSlow(VmId),
 }
 
 /// Maximum length of an error message in the log.

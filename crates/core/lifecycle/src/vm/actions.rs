@@ -114,6 +114,7 @@ impl VmMachine {
             self.get_early_pin_time(host),
             self.get_upload_poll_time(host),
             self.get_checkpoint_wait_end(),
+            self.get_checkpoint_poll_time(host).filter(|_| self.migration.is_some()),
         ];
         Action::Wait(
             times.into_iter().flatten().filter(|&time| time > host.now).chain(deadline).min(),

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::unsaved_age::compute_checkpoint_delay;
 use super::{Action, HostView, Process, VmMachine};
 use crate::{Assignment, Instant, Intent};
 
@@ -112,8 +111,6 @@ pub(super) struct Checkpoints {
     clean_at: Instant,
     /// When this agent found the VM, while it may hold unsaved writes from under an earlier agent.
     pub(super) adopted_at: Option<Instant>,
-    /// Whether a migration or an agent's restart may already have delayed the next checkpoint.
-    pub(super) was_delayed: bool,
     /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
     /// Whether a request was open after `clean_at`.
@@ -166,14 +163,13 @@ impl Checkpoints {
             has_unsaved_requests: true,
             unsaved_use_since: ages.use_age.map(|age| now.saturating_sub(age)),
             has_inherited_writes: true,
-            was_delayed: true,
             ..Self::new(clean_at)
         };
     }
 
     /// Records that this agent has found a VM which an earlier one ran.
     pub(super) fn record_adoption(&mut self, now: Instant) {
-        (self.adopted_at, self.was_delayed) = (Some(now), true);
+        self.adopted_at = Some(now);
         self.record_activity(now);
     }
 
@@ -201,7 +197,7 @@ impl Checkpoints {
     /// Records that the saved snapshot holds every write before `examined_at`.
     pub(super) fn record_save(&mut self) {
         self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
-        (self.clean_at, self.adopted_at, self.was_delayed) = (self.examined_at, None, false);
+        (self.clean_at, self.adopted_at) = (self.examined_at, None);
         self.unsaved_since = self.unexamined_since;
         self.has_unsaved_requests = self.unexamined_since.is_some();
         self.unsaved_use_since =
@@ -274,13 +270,8 @@ impl VmMachine {
         let idle_delay = enable_delay(policy.idle_delay.min(self.get_idle_timeout(host) / 2));
         let interval = policy.get_interval();
         let next_measurement = state.measured_at + policy.get_measurement_period();
-        // A request that arrives after now makes no checkpoint due before this, so none has to wake
-        // the VM's task.
-        let poll_periods = idle_delay
-            .into_iter()
-            .chain(self.get_max_unsaved_age(host).map(compute_checkpoint_delay));
-        let next_poll = (poll_periods.map(|period| host.now + period))
-            .chain(self.get_checkpoint_due_time(host))
+        let next_poll = (idle_delay.map(|delay| host.now + delay).into_iter())
+            .chain(self.get_checkpoint_poll_time(host))
             .fold(next_measurement, Ord::min);
         let is_required = self.is_checkpoint_due(host);
         let is_quiet = state.has_unsaved_requests && !self.has_open_requests();

@@ -3,8 +3,9 @@
 //! Once admission is closed, only an assignment without the migration lets the VM run again. That
 //! assignment proves that the destination can never be activated.
 //!
-//! The transfer needs a fixed saved snapshot. Before it starts, the source still saves the VM, and the record of
-//! such a snapshot restarts the migration with another destination VM.
+//! The transfer needs a fixed saved snapshot, and the driver has one capture at a time. A checkpoint that
+//! `max_unsaved_age` requires therefore precedes or interrupts the transfer (R23), and its record restarts the
+//! migration with another destination VM. Only a checkpoint that is too slow for its deadline yields to the transfer.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use crate::{Assignment, Instant, VmEvent, VmId};
 const PRECOPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the time without a transfer while admission is closed.
 const FREEZE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A migration is aborted once checkpoints have replaced this many snapshots that it has read back.
+const MAX_REPLACED_BASES: usize = 8;
 /// A drain migrates a VM that had a request within this time or since its last save, and evicts any other.
 const BUSY_PERIOD: Duration = Duration::from_secs(30);
 
@@ -26,6 +29,8 @@ pub(super) struct OutgoingMigration {
     destination: VmId,
     phase: Phase,
     progress_time: Instant,
+    /// How long the transfer had made no progress when a checkpoint interrupted it.
+    stall_duration: Duration,
     /// See [`VmMachine::get_checkpoint_wait_end`].
     checkpoint_wait_end: Option<Instant>,
     /// Set once admission is closed, to the time until which open requests may finish.
@@ -36,9 +41,9 @@ pub(super) struct OutgoingMigration {
 enum Phase {
     /// The source has not acted on the migration yet.
     Assigned,
-    /// The source reads back or replaces its saved snapshot, and `max_unsaved_age` applies.
+    /// The source reads back or replaces its saved snapshot.
     Preparing,
-    /// The source serves the destination's requests, and stores no snapshot.
+    /// The source serves the destination's requests until a checkpoint is due.
     Transferring,
 }
 
@@ -59,12 +64,16 @@ impl VmMachine {
             if !is_restart {
                 self.reset_read_backs();
             }
-            self.checkpoints.was_delayed |= self.migration.is_some();
+            let previous = self.migration.take().filter(|_| is_restart);
             self.migration = destination.map(|destination| OutgoingMigration {
                 destination,
                 phase: Phase::Assigned,
                 progress_time: now,
-                checkpoint_wait_end: None,
+                stall_duration: previous.as_ref().map(|it| it.stall_duration).unwrap_or_default(),
+                // After a checkpoint that has missed its deadline, the next one is already due.
+                checkpoint_wait_end: previous
+                    .and_then(|previous| previous.checkpoint_wait_end)
+                    .filter(|&time| time <= now),
                 grace_deadline: None,
             });
         }
@@ -136,6 +145,9 @@ impl VmMachine {
         Some(match migration.grace_deadline {
             Some(_) if is_bug_planted("r34_freeze_has_no_deadline") => return None,
             Some(_) => migration.progress_time + FREEZE_STALL_TIMEOUT,
+            None if migration.phase == Phase::Transferring => {
+                migration.progress_time + PRECOPY_STALL_TIMEOUT
+            }
             None => {
                 migration.progress_time.max(migration.checkpoint_wait_end.unwrap_or_default())
                     + PRECOPY_STALL_TIMEOUT
@@ -143,7 +155,7 @@ impl VmMachine {
         })
     }
 
-    /// Returns the time until which the transfer waits for a checkpoint that was delayed before.
+    /// Returns the time until which the transfer waits for the due checkpoint.
     pub(super) fn get_checkpoint_wait_end(&self) -> Option<Instant> {
         self.migration.as_ref()?.checkpoint_wait_end
     }
@@ -162,7 +174,7 @@ impl VmMachine {
         let destination = self.get_migration_destination()?;
         self.update_migration_phase(assignment, host);
         if self.is_preparing_migration() {
-            return None;
+            return self.served_destination.map(|_| Action::StopWork);
         }
         Some(if self.upload.is_some() {
             Action::StopWork
@@ -173,29 +185,34 @@ impl VmMachine {
         })
     }
 
-    /// Starts the transfer unless it would wait for the source anyway, or delay a checkpoint a second time.
+    /// Lets the transfer run while its base is verified and no checkpoint is waiting. Nothing interrupts the last round.
     fn update_migration_phase(&mut self, assignment: &Assignment, host: &HostView) {
-        let is_delayed_again = self.checkpoints.was_delayed
-            && self.is_checkpoint_due(host)
-            && !is_bug_planted("r23_migrations_cancel_checkpoints");
-        // An upload that takes longer than this misses the deadline without any migration.
-        let max_wait =
-            self.get_max_unsaved_age(host).filter(|_| is_delayed_again).map(|age| age / 2);
+        let upload_deadline = self
+            .get_upload_time_limit(host)
+            .filter(|_| !is_bug_planted("r23_migrations_cancel_checkpoints"));
         let is_base_pending = self.is_rewrite_required(assignment)
-            || (assignment.parent().is_some_and(|parent| self.is_parent_unread(parent))
-                && !is_bug_planted("r23_migration_read_back_suspends_age"));
-        let Some(migration) = self.migration.as_mut().filter(|it| it.phase != Phase::Transferring)
+            || assignment.parent().is_some_and(|parent| self.is_parent_unread(parent));
+        let Some(migration) = self.migration.as_mut().filter(|it| it.grace_deadline.is_none())
         else {
             return;
         };
-        let wait_end =
-            max_wait.map(|wait| *migration.checkpoint_wait_end.get_or_insert(host.now + wait));
-        let is_waiting = is_base_pending || wait_end.is_some_and(|time| host.now < time);
-        if is_waiting && host.has_version6_rules {
-            migration.phase = Phase::Preparing;
-        } else {
-            (migration.phase, migration.checkpoint_wait_end) = (Phase::Transferring, None);
-            migration.progress_time = host.now;
+        migration.checkpoint_wait_end =
+            upload_deadline.map(|time| migration.checkpoint_wait_end.unwrap_or(time));
+        let awaits_checkpoint = migration.checkpoint_wait_end.is_some_and(|time| host.now < time);
+        let is_waiting = (is_base_pending || awaits_checkpoint)
+            && host.has_version6_rules
+            && !(is_base_pending && is_bug_planted("r23_migration_read_back_suspends_age"));
+        let phase = if is_waiting { Phase::Preparing } else { Phase::Transferring };
+        match (std::mem::replace(&mut migration.phase, phase), phase) {
+            (Phase::Transferring, Phase::Preparing) => {
+                record_coverage("checkpoint_interrupted_transfer");
+                migration.stall_duration = host.now - migration.progress_time;
+                migration.progress_time = host.now;
+            }
+            (Phase::Assigned | Phase::Preparing, Phase::Transferring) => {
+                migration.progress_time = host.now.saturating_sub(migration.stall_duration);
+            }
+            _ => {}
         }
     }
 
@@ -229,6 +246,9 @@ impl VmMachine {
         };
         let is_stalled = self.process == Process::Exited
             || self.get_migration_deadline().is_some_and(|deadline| deadline <= host.now);
-        is_stalled.then_some(VmEvent::MigrationStalled(destination))
+        let is_too_slow = self.is_preparing_migration()
+            && self.count_replaced_parents(assignment) >= MAX_REPLACED_BASES;
+        (is_stalled.then_some(VmEvent::MigrationStalled(destination)))
+            .or(is_too_slow.then_some(VmEvent::MigrationTooSlow(destination)))
     }
 }

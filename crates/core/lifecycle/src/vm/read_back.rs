@@ -159,7 +159,14 @@ impl VmMachine {
     /// Returns whether `parent` is still to be read ahead of the final read-back.
     pub(super) fn is_parent_unread(&self, parent: &SnapshotRef) -> bool {
         let parents = &self.ended_read_backs.parents;
-        !parents.contains(parent) && parents.len() < MAX_PARENT_READ_BACKS
+        !parents.contains(parent)
+            && (self.migration.is_some() || parents.len() < MAX_PARENT_READ_BACKS)
+    }
+
+    /// Returns the number of snapshots that were read back, and are no longer the parent.
+    pub(super) fn count_replaced_parents(&self, assignment: &Assignment) -> usize {
+        let parents = self.ended_read_backs.parents.iter();
+        parents.filter(|&parent| Some(parent) != assignment.parent()).count()
     }
 
     pub(super) fn has_read_back(&self, snapshot: &SnapshotRef) -> bool {

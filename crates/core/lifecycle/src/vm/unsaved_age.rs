@@ -15,7 +15,7 @@ const UPLOAD_POLL_DIVISOR: u32 = 8;
 
 /// Returns the longest time from a write to the start of its checkpoint. The other half of `max_age` is for the
 /// upload, whose size and rate are unknown until it runs.
-pub(super) fn compute_checkpoint_delay(max_age: Duration) -> Duration {
+fn compute_checkpoint_delay(max_age: Duration) -> Duration {
     if is_bug_planted("r23_age_omits_upload_time") { max_age } else { max_age / 2 }
 }
 
@@ -50,6 +50,20 @@ impl VmMachine {
 
     pub(super) fn is_checkpoint_due(&self, host: &HostView) -> bool {
         self.get_checkpoint_due_time(host).is_some_and(|time| time <= host.now)
+    }
+
+    /// Returns when to evaluate [`Self::is_checkpoint_due`] again. A later request makes no checkpoint due before
+    /// that, so none has to wake the VM's task.
+    pub(super) fn get_checkpoint_poll_time(&self, host: &HostView) -> Option<Instant> {
+        let time = host.now + compute_checkpoint_delay(self.get_max_unsaved_age(host)?);
+        Some(self.get_checkpoint_due_time(host).map_or(time, |due_time| due_time.min(time)))
+    }
+
+    /// Returns when the due checkpoint will have had its half of `max_unsaved_age`, or `None` if none is due.
+    pub(super) fn get_upload_time_limit(&self, host: &HostView) -> Option<Instant> {
+        let due_time = self.get_checkpoint_due_time(host).filter(|&time| time <= host.now)?;
+        let start_time = self.get_upload_start().unwrap_or(host.now).max(due_time);
+        Some(start_time + self.get_max_unsaved_age(host)? / 2)
     }
 
     /// Returns whether a write has been unsaved for longer than the VM's `max_unsaved_age`.

@@ -1,11 +1,13 @@
 //! Keeping a stalled disk from blocking a save. The store can replace the cache in each step of one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -17,6 +19,10 @@ use crate::io::{IoClass, Permit, PrioritySemaphore};
 
 /// The disk is stalled while an operation has held its slot for this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+/// An upload reads a manifest or an index from the store if the cache takes longer than this.
+const UPLOAD_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a load, which a rewrite can wait for.
+const LOAD_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Limits the concurrent disk operations, and records when each has started.
 pub(super) struct DiskSlots {
@@ -70,6 +76,26 @@ impl DiskSlots {
 }
 
 impl ObjectCache {
+    /// Like [`Self::read_range`], for a caller that can read the store instead. An urgent class needs no slot, and
+    /// for any other a stalled disk is a miss.
+    pub(crate) async fn read_unless_stalled(
+        self: &Arc<Self>,
+        class: IoClass,
+        key: &str,
+        range: Range<u64>,
+    ) -> Option<Bytes> {
+        if class.is_urgent()
+            || (class != IoClass::Upload && is_bug_planted("r23_load_waits_for_disk"))
+        {
+            return self.read_range(class, key, range).await;
+        }
+        let timeout =
+            if class == IoClass::Upload { UPLOAD_READ_TIMEOUT } else { LOAD_READ_TIMEOUT };
+        let key = key.to_owned();
+        let read = async move |cache: Arc<Self>| cache.read_range(class, &key, range).await;
+        self.run_unless_stalled(timeout, read).await?
+    }
+
     /// Runs `operation` on this cache. Returns `None` after `timeout` or once the disk is stalled, which is
     /// no evidence about any file.
     ///

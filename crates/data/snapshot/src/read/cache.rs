@@ -1,18 +1,14 @@
 //! Reads from the host's cache.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sandplane_testpoint::record_coverage;
 
 use super::{RangeSource, ReadTarget};
 use crate::ObjectCache;
-use crate::io::{IoClass, Reservation};
+use crate::io::Reservation;
 use crate::store::requests::Operation;
-
-/// An upload reads a manifest or an index from the store if the cache takes longer than this.
-const UPLOAD_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The cache, as one operation reads it.
 pub(super) struct CacheSource<'a> {
@@ -36,15 +32,10 @@ impl RangeSource for CacheSource<'_> {
         operation.wait_for_disk().await;
         let reservation =
             operation.reserve_local_buffer(target, operation.reserve_decode_buffer(target)).await;
-        let (class, range) = (operation.class, target.range.clone());
-        let data = if class == IoClass::Upload {
-            let key = target.key.clone();
-            let read =
-                async move |cache: Arc<ObjectCache>| cache.read_range(class, &key, range).await;
-            self.cache.run_unless_stalled(UPLOAD_READ_TIMEOUT, read).await??
-        } else {
-            self.cache.read_range(class, &target.key, range).await?
-        };
+        let data = self
+            .cache
+            .read_unless_stalled(operation.class, &target.key, target.range.clone())
+            .await?;
         Some((data, reservation))
     }
 

@@ -100,8 +100,6 @@ struct Writes {
     time: Duration,
     /// The session's clock at the sample.
     clock: Duration,
-    /// Number of migrations that have moved them.
-    migration_count: u32,
 }
 
 #[derive(Default)]
@@ -116,6 +114,10 @@ struct SessionWatch {
     /// The last sample without the migration in progress. `None` before version 6 of the rules, without which no
     /// snapshot can be recorded during a migration.
     migration_start: Option<Duration>,
+    /// The first sample with a capture that is newer than the saved snapshot.
+    upload_start: Option<Duration>,
+    /// Whether a checkpoint may have been too slow during the migration in progress, whose transfer then has priority.
+    may_transfer_first: bool,
 }
 
 /// The times until which faults can affect one host.
@@ -211,15 +213,29 @@ impl SessionWatch {
         }
         self.update_writes(truth, vm.answered_sequence, now);
 
-        let is_obstructed =
+        let open_capture = vm.process.as_ref().and_then(|process| process.get_open_capture());
+        let cannot_capture =
             !matches!(assignment.intent, Intent::Serve { .. } | Intent::Evict { .. })
-                || !vm.can_run()
                 || agent != Some(assignment.incarnation)
-                || vm.process.as_ref().is_some_and(|process| process.get_open_capture().is_some())
-                || assignment.is_save_unarchived
                 || assignment.is_rewrite_required
-                || assignment.migration.is_some()
                 || now < ends.captures;
+        let is_uploading =
+            version.newest_capture > version.saved_id || assignment.is_save_unarchived;
+        self.upload_start = self.upload_start.filter(|_| !has_moved).or(Some(now));
+        let is_upload_slow = self.upload_start.is_some_and(|time| now - time > max_age / 4);
+        self.upload_start.take_if(|_| !is_uploading);
+        let could_transfer_first = self.may_transfer_first;
+        self.may_transfer_first = assignment.migration.is_some()
+            && (could_transfer_first
+                || is_upload_slow
+                || cannot_capture
+                || now < ends.assignments
+                || self.migration_start.is_none());
+        let is_obstructed = cannot_capture
+            || !vm.can_run()
+            || open_capture.is_some_and(|id| !id.is_migration_round())
+            || assignment.is_save_unarchived
+            || self.may_transfer_first;
         if is_obstructed || previous != Some(version) {
             self.outdated_until = now + ASSIGNMENT_DELAY;
         }
@@ -260,15 +276,14 @@ impl SessionWatch {
         }
         let migration_start = migration_start.unwrap_or_default();
         // The source waits for the checkpoint for half of `max_age`.
-        let is_premature = oldest.migration_count > 0
+        let is_premature = !could_transfer_first
             && oldest.time + max_delay < migration_start
             && now - migration_start < (max_age / 2).div_f64(max_rate);
-        self.unsaved_writes.iter_mut().for_each(|writes| writes.migration_count += 1);
         require!(
             !is_premature,
             P4,
             "migrations_delay_checkpoint",
-            "VM {} has received writes whose checkpoint was due, and which an earlier migration had delayed",
+            "VM {} has received writes whose checkpoint was due before its migration",
             vm.key.vm
         );
         Ok(())
@@ -277,12 +292,7 @@ impl SessionWatch {
     /// Adds the writes up to `answered_sequence`, and removes the saved ones.
     fn update_writes(&mut self, truth: &SessionTruth, answered_sequence: u64, now: Duration) {
         if self.unsaved_writes.back().is_none_or(|last| last.last_sequence < answered_sequence) {
-            let writes = Writes {
-                last_sequence: answered_sequence,
-                time: now,
-                clock: self.clock,
-                migration_count: 0,
-            };
+            let writes = Writes { last_sequence: answered_sequence, time: now, clock: self.clock };
             self.unsaved_writes.push_back(writes);
         }
         let saved_sequence = truth.get_saved_contents().map_or(0, |saved| saved.write_sequence);

@@ -1,8 +1,9 @@
 //! The work that the loss of a VM costs under the default checkpoint policy.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use sandplane_lifecycle::{CheckpointPolicy, SessionState};
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::{ByteRange, Device};
@@ -11,6 +12,7 @@ use sandplane_throttle::{ByteSize, StoreProfile};
 use sandplane_workload::history::GuestRequest;
 use sandplane_workload::{Entropy, Extent, Fill};
 
+use crate::damage::create_lazy_session;
 use crate::migrations::run_with_bug;
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
@@ -22,6 +24,14 @@ fn create_default_config() -> ClusterConfig {
     let mut config = create_config();
     config.checkpoints = CheckpointPolicy::DEFAULT;
     config.timeouts.idle_timeout = Duration::from_secs(300);
+    config
+}
+
+/// Each page has its own pack, and a read-back reads one at a time.
+fn create_small_pack_config() -> ClusterConfig {
+    let mut config = create_default_config();
+    (config.engine.pack_bytes, config.engine.frame_bytes) = (4096, 4096);
+    config.engine.operation_concurrency = 1;
     config
 }
 
@@ -214,11 +224,8 @@ fn a_draining_vm_is_saved_while_it_serves_during_its_read_back() {
 
 #[test]
 fn a_migration_outlasts_a_long_read_back_and_its_source_is_saved_meanwhile() {
-    let mut config = create_default_config();
-    (config.engine.pack_bytes, config.engine.frame_bytes) = (4096, 4096);
-    config.engine.operation_concurrency = 1;
     let bug = ("r23_migration_read_back_suspends_age", OVERDUE_MESSAGE);
-    run_with_bug(&config, bug, async |script| {
+    run_with_bug(&create_small_pack_config(), bug, async |script| {
         script.prepare_slow_read_back().await;
         let check_saves = async {
             script.check_saves_during(2 * MAX_AGE, async {}).await;
@@ -226,6 +233,122 @@ fn a_migration_outlasts_a_long_read_back_and_its_source_is_saved_meanwhile() {
         };
         let (migrated, ()) = join(script.migrate(), check_saves).await;
         assert_eq!(migrated.unwrap().host, Some(script.cluster.get_host_id(2)));
+    });
+}
+
+#[test]
+fn a_checkpoint_that_precedes_a_long_read_back_blocks_no_later_one() {
+    run_script(&create_small_pack_config(), &[], async |script| {
+        script.prepare_slow_read_back().await;
+        script.write_page(0).await;
+        let profile = script.cluster.store().model().get_profile();
+        script
+            .set_store_profile(StoreProfile { upload_bandwidth: Some(ByteSize(4096)), ..profile });
+        let migrate = async {
+            script.sleep(Duration::from_millis(500)).await;
+            script.migrate().await.unwrap();
+        };
+        let check_saves = async {
+            script.check_saves_during(2 * MAX_AGE, async {}).await;
+            script.set_store_profile(StoreProfile::default());
+        };
+        join3(script.save_checkpoint(), migrate, check_saves).await;
+    });
+}
+
+#[test]
+fn a_source_that_writes_faster_than_it_reads_back_is_saved_until_its_migration_is_aborted() {
+    run_script(&create_small_pack_config(), &[], async |script| {
+        script.prepare_slow_read_back().await;
+        let is_migrating = Cell::new(true);
+        let write_pages = async {
+            while is_migrating.get() {
+                let write_all = async || {
+                    for page_index in 1..4 {
+                        script.write_page(page_index).await;
+                    }
+                    script.sleep(Duration::from_secs(1)).await;
+                };
+                script.check_periodic_saves(2 * MAX_AGE, write_all).await;
+            }
+        };
+        let migrate = async {
+            let error = script.migrate().await.unwrap_err();
+            is_migrating.set(false);
+            assert!(error.to_string().contains("max_unsaved_age"), "{error}");
+        };
+        join(write_pages, migrate).await;
+        script.set_store_profile(StoreProfile::default());
+    });
+}
+
+#[test]
+fn a_transfer_that_never_ends_between_two_checkpoints_delays_none() {
+    let bug = ("r23_migrations_cancel_checkpoints", OVERDUE_MESSAGE);
+    run_with_bug(&create_default_config(), bug, async |script| {
+        script.save_checkpoint().await;
+        let migrate = async {
+            let error = script.migrate().await.unwrap_err();
+            assert!(error.to_string().contains("max_unsaved_age"), "{error}");
+        };
+        script.delay_migration_requests(Duration::from_secs(12));
+        script.check_saves_during(6 * MAX_AGE, migrate).await;
+    });
+}
+
+#[test]
+fn an_interrupted_transfer_continues_if_the_store_is_too_slow_for_the_checkpoint() {
+    // The checkpoint is due before the first capture, before its read, and before the last capture.
+    for start_seconds in [14, 12, 10] {
+        run_script(&create_default_config(), &[], async |script| {
+            let saved = script.save_checkpoint().await.saved_snapshot;
+            let upload_bandwidth = Some(ByteSize(100));
+            script.set_store_profile(StoreProfile { upload_bandwidth, ..StoreProfile::default() });
+            script.write_page(1).await;
+            script.sleep(Duration::from_secs(start_seconds)).await;
+            script.delay_migration_requests(Duration::from_secs(2));
+            let write_page = async {
+                script.sleep(Duration::from_secs(10)).await;
+                script.write_page(2).await;
+            };
+            let migrated = join(script.migrate(), write_page).await.0.unwrap();
+            assert_eq!(migrated.saved_snapshot, saved);
+            script.set_store_profile(StoreProfile::default());
+            script.check_contents(3).await;
+        });
+    }
+}
+
+#[test]
+fn a_rewrite_loads_missing_pages_from_the_store_while_the_cache_disk_is_stalled() {
+    let mut config = create_small_pack_config();
+    (config.host_count, config.engine.pins_packs) = (1, true);
+    config.engine.operation_concurrency = create_config().engine.operation_concurrency;
+    run_with_bug(&config, ("r23_load_waits_for_disk", "waiting for the rewrite"), async |script| {
+        let (id, vm) = create_lazy_session(script, 16 * 4096).await;
+        for page_index in 1..8 {
+            script.write_page(page_index).await;
+        }
+        script.save_checkpoint().await;
+        script.sleep(MAX_AGE).await;
+        let stall_end = script.cluster.world().now() + Duration::from_secs(200);
+        script.cluster.get_machine(FIRST_HOST).disk().stall_syncs(Duration::from_secs(200));
+        // The eviction's pins occupy every disk slot.
+        script.start_eviction().await;
+        script.sleep(Duration::from_secs(5)).await;
+        let get_saved_id =
+            || script.cluster.read_committed_state(|it| it.get_session(&id).unwrap().saved_id());
+        let (saved_id, start_time) = (get_saved_id(), script.cluster.world().now());
+        // No coordinator clears the report.
+        script.set_replica_snapshot_access_blocked(true);
+        script.client.report_template_damage(&"base".parse().unwrap()).await.unwrap();
+        let guest = script.client.open_guest(&id);
+        guest.write(Device::Memory, 0, vec![1; 4096].into()).await.unwrap();
+        let is_loaded = || vm.get_missing_pages().iter().all(|pages| pages.is_empty());
+        script.wait_until("the rewrite", || is_loaded() && get_saved_id() != saved_id).await;
+        assert!(script.cluster.world().now() - start_time < MAX_AGE);
+        script.set_replica_snapshot_access_blocked(false);
+        script.sleep(stall_end - script.cluster.world().now()).await;
     });
 }
 

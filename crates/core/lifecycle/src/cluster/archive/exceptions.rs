@@ -115,6 +115,7 @@ impl VmEvent {
                 | Self::Unsavable
                 | Self::Departing { .. }
                 | Self::MigrationStalled(_)
+                | Self::MigrationTooSlow(_)
         )
     }
 }

@@ -42,7 +42,7 @@ impl VmEvent {
             Self::Serving => EventCause::VmServing,
             Self::Idle { .. } => EventCause::IdleTimeout,
             Self::DrainReady | Self::Departing { .. } => EventCause::Drain,
-            Self::MigrationStalled(_) => EventCause::Migration,
+            Self::MigrationStalled(_) | Self::MigrationTooSlow(_) => EventCause::Migration,
             Self::EvictionRefused(_) => EventCause::EvictionRefused,
             Self::SnapshotStored(_) => EventCause::SnapshotSaved,
             Self::Present | Self::Located | Self::Unassigned(_) => EventCause::VmFound,

@@ -9,9 +9,10 @@ use super::{Contact, Eviction, Placement};
 use crate::cluster::recovery::MAX_ISSUED_EPOCH;
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Candidate, Epoch, HostId, Incarnation, Integrity, LeaseState, Refusal, RestoreFailure,
-    RestoreFailureKind, RulesVersion, SavedSnapshot, Session, SessionId, SnapshotBasis,
-    SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents, VmEvent, VmReport,
+    Candidate, Epoch, HostId, Incarnation, Integrity, LeaseState, MigrationVms, Refusal,
+    RestoreFailure, RestoreFailureKind, RulesVersion, SavedSnapshot, Session, SessionId,
+    SnapshotBasis, SnapshotOrigin, SnapshotPurpose, SnapshotRef, StoredSnapshot, VmContents,
+    VmEvent, VmReport,
 };
 
 impl Transaction<'_> {
@@ -129,6 +130,9 @@ impl Transaction<'_> {
             session.activated.as_ref().is_some_and(|vm| vm.placement.is_same_vm(&reporter));
         let is_current =
             report.epoch == session.epoch || is_bug_planted("r2_accepts_stale_completion");
+        let migration_vms = session.get_migration_vms();
+        let is_source_of =
+            |destination| migration_vms == Some(MigrationVms { source: reporter.vm, destination });
         match report.event {
             VmEvent::Restored if is_starting => self.activate(session),
             VmEvent::RestoreFailed(failure) if is_starting => {
@@ -138,13 +142,14 @@ impl Transaction<'_> {
             VmEvent::RestoreFailed(failure) if is_destination => {
                 self.fail_migration(session, &failure)
             }
-            VmEvent::MigrationStalled(destination) => {
-                if session.get_migration_vms()
-                    == Some(crate::MigrationVms { source: reporter.vm, destination })
-                {
-                    session.abort_migration("the transfer made no progress");
-                }
+            VmEvent::MigrationStalled(destination) if is_source_of(destination) => {
+                session.abort_migration("the transfer made no progress")
             }
+            VmEvent::MigrationTooSlow(destination) if is_source_of(destination) => session
+                .abort_migration(
+                    "it cannot end between the checkpoints that max_unsaved_age requires",
+                ),
+            VmEvent::MigrationStalled(_) | VmEvent::MigrationTooSlow(_) => {}
             VmEvent::Departing { is_busy } if is_activated => {
                 self.start_departure(session, is_busy, candidates)
             }

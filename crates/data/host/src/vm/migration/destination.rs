@@ -1,5 +1,6 @@
 //! Pulling the unsaved writes of a migration's source into the VM that is being restored.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,7 +69,14 @@ pub(crate) async fn receive_vm(
         }
         let start_time = host.runtime.now();
         let round = destination.capture_round(round_number, is_last).await?;
-        let byte_count = destination.copy_pages(round_number, &round.pages).await?;
+        let Some(byte_count) = destination.copy_pages(round_number, &round.pages).await? else {
+            if is_last {
+                return Err(create_error("the source has ended the last round"));
+            }
+            record_coverage("migration_round_interrupted");
+            previous_bytes = u64::MAX;
+            continue;
+        };
         total_bytes += byte_count;
         if let Some(UnsavedAges { clean_age, use_age }) = round.handover {
             let elapsed = host.runtime.now() - start_time;
@@ -110,8 +118,12 @@ impl Destination<'_> {
         }
     }
 
-    /// Returns the size of `pages`.
-    async fn copy_pages(&self, round_number: u32, pages: &PageSets) -> Result<u64, ApiError> {
+    /// Returns the size of `pages`, or `None` if a checkpoint has ended the round.
+    async fn copy_pages(
+        &self,
+        round_number: u32,
+        pages: &PageSets,
+    ) -> Result<Option<u64>, ApiError> {
         let page_bytes = self.vm.geometry().page_bytes;
         let batch_size = (self.host.config.migration_read_bytes / page_bytes) as usize;
         let mut batches = Vec::new();
@@ -121,12 +133,19 @@ impl Destination<'_> {
                 batches.push((device, RoaringBitmap::from_iter(indexes.by_ref().take(batch_size))));
             }
         }
+        let is_interrupted = AtomicBool::new(false);
         let copy_batch = async |(device, batch): (Device, RoaringBitmap)| {
             let data = self.call(round_number, Step::Read(device, batch.clone())).await?;
+            if data.is_empty() {
+                is_interrupted.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
             self.vm.write_unsaved_pages(device, &batch, data).await.map_err(create_error)
         };
+        let batches = batches.into_iter().take_while(|_| !is_interrupted.load(Ordering::Relaxed));
         stream::iter(batches).map(Ok).try_for_each_concurrent(READ_CONCURRENCY, copy_batch).await?;
-        Ok(pages.iter().map(RoaringBitmap::len).sum::<u64>() * u64::from(page_bytes))
+        let byte_count = pages.iter().map(RoaringBitmap::len).sum::<u64>() * u64::from(page_bytes);
+        Ok((!is_interrupted.into_inner()).then_some(byte_count))
     }
 
     async fn call(&self, round_number: u32, step: Step) -> Result<Bytes, ApiError> {

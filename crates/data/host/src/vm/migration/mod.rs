@@ -41,12 +41,13 @@ enum Step {
         #[tag(1)]
         is_last: bool,
     },
-    /// The reply is the contents of these pages of the round.
+    /// The reply is the contents of these pages of the round. It is empty if a checkpoint has ended the round,
+    /// and the next round then has every page written since the saved snapshot.
     #[tag(2)]
     Read(Device, RoaringBitmap),
 }
 
-#[derive(Clone, Debug, Numbered)]
+#[derive(Clone, Debug, Default, Numbered)]
 struct Round {
     /// The pages written since the previous round, or since the saved snapshot.
     #[tag(1)]

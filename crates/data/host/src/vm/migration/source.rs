@@ -1,6 +1,7 @@
 //! Answering the destination of a VM's migration.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,7 +32,14 @@ type Exchange = (MigrationRequest, oneshot::Sender<Result<Bytes, ApiError>>);
 
 /// The destination that a VM's task serves, and the queue of its requests. Only that task holds the
 /// capture, so the end of the migration releases it at once.
-pub(crate) type RequestQueue = (VmId, mpsc::Sender<Exchange>);
+#[derive(Clone)]
+pub(crate) struct RequestQueue {
+    destination: VmId,
+    /// Closed once the task has stopped the transfer.
+    sender: mpsc::Sender<Exchange>,
+    /// The number of the latest round. It outlasts an interruption, so no number names two captures.
+    latest_number: Arc<AtomicU32>,
+}
 
 struct CapturedRound {
     number: u32,
@@ -45,6 +53,8 @@ struct Source {
     vm: Arc<dyn Vm>,
     destination: VmId,
     saved_id: Option<SnapshotId>,
+    latest_number: Arc<AtomicU32>,
+    /// `None` until the first capture since the start or the latest interruption.
     latest_round: tokio::sync::Mutex<Option<CapturedRound>>,
 }
 
@@ -59,14 +69,28 @@ pub(crate) async fn answer_request(
     let slot =
         host.state.lock().vms.get(&key).cloned().ok_or_else(|| create_error("the VM is gone"))?;
     // The destination can get its assignment first.
-    let find_queue = || slot.migration_requests.lock().clone().filter(|(id, _)| *id == destination);
-    let queue = host.runtime.timeout(READINESS_TIMEOUT, slot.wait_for_value(find_queue)).await;
     let is_read = matches!(request.step, Step::Read(..));
+    let find_queue = || {
+        let queue = slot.migration_requests.lock().clone()?;
+        (queue.destination == destination && (is_read || !queue.sender.is_closed()))
+            .then_some(queue)
+    };
+    let queue = host.runtime.timeout(READINESS_TIMEOUT, slot.wait_for_value(find_queue)).await;
     let data = match queue {
-        Ok((_, mut queue)) => {
+        Ok(mut queue) => {
             let (sender, reply) = oneshot::channel();
-            queue.send((request, sender)).await.ok();
-            reply.await.map_err(|_| create_error("the migration has ended"))??
+            queue.sender.send((request, sender)).await.ok();
+            let is_interrupted = || {
+                host.with_machine(&slot, |machine, view| {
+                    view.has_version6_rules && machine.get_migration_destination().is_some()
+                })
+            };
+            match reply.await {
+                Ok(result) => result?,
+                Err(_) if !is_read => encode_round(None),
+                Err(_) if is_interrupted() => Bytes::new(),
+                Err(_) => return Err(create_error("the migration has ended")),
+            }
         }
         Err(_) if !is_read => encode_round(None),
         Err(_) => return Err(create_error("the VM is not migrating to that destination")),
@@ -89,8 +113,12 @@ pub(crate) fn serve_migration(
     saved_id: Option<SnapshotId>,
 ) -> impl Future<Output = Observation> {
     let (sender, requests) = mpsc::channel(MAX_OPEN_REQUESTS);
-    *slot.migration_requests.lock() = Some((destination, sender));
-    let source = Source { host, slot, vm, destination, saved_id, latest_round: Default::default() };
+    let previous = slot.migration_requests.lock().take().filter(|it| it.destination == destination);
+    let latest_number = previous.map(|queue| queue.latest_number).unwrap_or_default();
+    *slot.migration_requests.lock() =
+        Some(RequestQueue { destination, sender, latest_number: latest_number.clone() });
+    let latest_round = Default::default();
+    let source = Source { host, slot, vm, destination, saved_id, latest_number, latest_round };
     async move {
         let answer = async |(request, reply): Exchange| {
             let result = match request.step {
@@ -128,9 +156,11 @@ impl Source {
     async fn capture_round(&self, number: u32, is_last: bool) -> Result<Bytes, ApiError> {
         let (slot, destination) = (&self.slot, self.destination);
         let mut latest_round = self.latest_round.lock().await;
-        let latest_number = latest_round.as_ref().map_or(0, |latest| latest.number);
-        if let Some(latest) = latest_round.as_ref().filter(|_| number == latest_number) {
-            return Ok(encode_round(Some(&latest.round)));
+        let latest_number = self.latest_number.load(Ordering::Relaxed);
+        if number == latest_number {
+            // The reply to an interrupted round was lost. The next round includes its pages.
+            let round = latest_round.as_ref().map(|latest| latest.round.clone());
+            return Ok(encode_round(Some(&round.unwrap_or_default())));
         }
         if number != latest_number + 1 {
             return Err(create_round_error(number, latest_number));
@@ -165,7 +195,7 @@ impl Source {
                 .with_message("the source host cannot confirm that it uses the cluster's store"));
         }
         let create_id = |number| SnapshotId::for_migration_round(slot.key.vm, number);
-        let parent = if number == 1 { self.saved_id } else { Some(create_id(latest_number)) };
+        let parent = latest_round.as_ref().map(|latest| create_id(latest.number)).or(self.saved_id);
         let capture =
             self.vm.capture(create_id(number), parent, false).await.map_err(create_error)?;
         let info = capture.info();
@@ -182,6 +212,7 @@ impl Source {
         });
         let round = Round { pages: info.pages.clone(), handover, device_state, record };
         self.record_progress();
+        self.latest_number.store(number, Ordering::Relaxed);
         Ok(encode_round(Some(&latest_round.insert(CapturedRound { number, round, capture }).round)))
     }
 
@@ -199,9 +230,8 @@ impl Source {
         }
         let capture = match &*self.latest_round.lock().await {
             Some(latest) if latest.number == number => latest.capture.clone(),
-            latest => {
-                return Err(create_round_error(number, latest.as_ref().map_or(0, |it| it.number)));
-            }
+            None => return Ok(Bytes::new()),
+            Some(latest) => return Err(create_round_error(number, latest.number)),
         };
         let data = capture.read_pages(device, pages).await.map_err(create_error)?;
         self.record_progress();
