@@ -186,3 +186,5 @@ Half of the VMs get a request every 6 s, and all write in the background. The st
 | Deep | Does the roll also collapse the fleet at the reference's rate, with the load corrected? What is the p99 of 1,000 returns before it? | Yes; 1,951 | 80 |
 
 One wrong guess: the wide cluster was sized for the coordinators to limit the setup and the higher rates. They served 1,120 returns a second, and stalled at 70.
+
+The next two clusters repeat the wide and the deep run on the changed code. Does a roll of 6,000 VMs still stall the replicas, and does the marker still limit the load? Does a fleet of full-size sandboxes still decay, and collapse in a roll?

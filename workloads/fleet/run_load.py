@@ -189,18 +189,18 @@ class Load:
         timeout = max(3, round(wave_time - time.time())) if wave_time else 3
         session.binding = None
         operation, path = Operation(time.time() + 600), f"/v1/sessions/{session.id}"
-        body = {"epoch": session.epoch}
+        body, call_time = {"epoch": session.epoch}, time.time()
         if (
             self.phase["uses_evict_call"]
             and (await self.client.call_api("POST", f"{path}/evict", body, operation)).status < 300
         ):
-            timeout = 0
+            timeout, due_time = 0, call_time
         else:
             session.has_short_timeout = True
             await self.client.post_request(f"{path}/idle-timeout", {"seconds": timeout}, operation)
-        due_time = time.time() + timeout
+            due_time = time.time() + timeout
         fields = {"session": session.id, "due": due_time, "is_wave": wave_time is not None}
-        self.client.write_record("idle_timeout", **fields)
+        self.client.write_record("idle_timeout", time=call_time, **fields)
         await asyncio.sleep(timeout - 3)
         self.pending_wave_count -= wave_time is not None
         await asyncio.sleep(min(timeout, 3))
