@@ -28,6 +28,9 @@ pub enum AdditionError {
     /// A request to the cluster at these URLs has failed.
     #[error("a request to {0} has failed")]
     Request(String, #[source] ClientError),
+    /// The open cell at these URLs has refused the copy of a tenant. All other steps have succeeded.
+    #[error("the tenants of {0} differ from those of cell 1")]
+    Tenant(String, #[source] ClientError),
     /// The builds of the templates were not copied.
     #[error("cannot copy the templates")]
     Builds(#[source] BoxedError),
@@ -46,13 +49,25 @@ async fn apply_step(
 
 /// One template's failure stops no other.
 async fn copy_templates(
-    first: &Client,
+    source: &Client,
     target: &Client,
     copy_builds: &CopyBuilds<'_>,
 ) -> Result<(), AdditionError> {
-    let build_result = copy_builds(first.clone(), target.clone()).await;
-    let tag_result = copy_tags(first, target, |_| true).await;
+    let build_result = copy_builds(source.clone(), target.clone()).await;
+    let tag_result = copy_tags(source, target, |_| true).await;
     build_result.map_err(AdditionError::Builds).and(tag_result.map_err(name_cluster(target)))
+}
+
+/// Calls [`copy_tenants`]. The inner error is a refusal by an open cell, which stops no other step.
+async fn synchronize_tenants(
+    first: &Client,
+    target: &Client,
+) -> Result<Result<(), AdditionError>, AdditionError> {
+    let Err(error) = copy_tenants(first, target).await else { return Ok(Ok(())) };
+    if error.is_transient() || !target.get_cell().await.map_err(name_cluster(target))?.is_open {
+        return Err(name_cluster(target)(error));
+    }
+    Ok(Err(AdditionError::Tenant(target.get_urls().join(","), error)))
 }
 
 /// Adds the clusters of `new_cells` to the region of `entry`, which is a router, a cell, or a cluster that becomes
@@ -115,11 +130,14 @@ async fn synchronize_from(
 ) -> Result<(), AdditionError> {
     let cell = first.get_cell().await.map_err(name_cluster(first))?;
     let mut members = cell.region.clone();
-    // After an import, the other cells know of the tenants and keys that were added since the backup.
+    // After an import, the other cells know of the changes since the backup.
     for member in cell.region.members.iter().filter(|_| !cell.is_open).skip(1) {
         let client = first.with_member(member)?;
         let other = client.get_cell().await.map_err(name_cluster(&client))?;
         recover_tenants(first, &client, other.is_open).await.map_err(name_cluster(first))?;
+        if other.is_open {
+            copy_templates(&client, first, copy_builds).await?;
+        }
         if other.region.members.len() > members.members.len() {
             members = other.region;
         }
@@ -129,10 +147,10 @@ async fn synchronize_from(
     let region = apply_step(first, CellStep::SetRegion(members)).await?.region;
     let clients = region.members.iter().map(|member| first.with_member(member));
     let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
-    let mut template_result = Ok(());
+    let (mut template_result, mut tenant_result) = (Ok(()), Ok(()));
     for ((number, _), client) in region.list_cells().zip(&clients).skip(1) {
         // A new or imported cell accepts keys once it has the region.
-        copy_tenants(first, client).await.map_err(name_cluster(client))?;
+        tenant_result = tenant_result.and(synchronize_tenants(first, client).await?);
         let cell = apply_step(client, CellStep::SetRegion(region.clone())).await?;
         let result = copy_templates(first, client, copy_builds).await;
         if result.is_err() && !cell.is_open {
@@ -145,9 +163,9 @@ async fn synchronize_from(
     }
     // The first cell may have learned of a revocation from a later cell than these.
     for client in clients.iter().skip(1).rev().skip(1) {
-        copy_tenants(first, client).await.map_err(name_cluster(client))?;
+        tenant_result = tenant_result.and(synchronize_tenants(first, client).await?);
     }
-    template_result
+    template_result.and(tenant_result)
 }
 
 /// Gives each cell that is not open the ids that later cells have left to it. An import can lose their sessions,

@@ -13,7 +13,8 @@ use sandplane_lifecycle::{
     CellNumber, KeyHash, LogIndex, Refusal, ScopedName, TemplateName, TenantName,
 };
 use sandplane_protocol::api::{
-    DeleteTenant, Removals, SetTenantClosed, TemplateList, Tenant, TenantList, UpdateTags, Usage,
+    DeleteTenant, KeyList, Removals, SetTenantClosed, TemplateList, Tenant, TenantList, UpdateTags,
+    Usage,
 };
 use sandplane_protocol::json::{Checked, parse_json};
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
@@ -44,9 +45,10 @@ impl Subject {
                 ignore_codes(target.fence_tags(name).await, &[ErrorCode::NotFound])?;
                 return copy_template_tags(source, target, name).await;
             }
-            Self::TenantSettings(name) => fence_tenant(target, name).await.map(|()| name)?,
+            Self::TenantSettings(name) | Self::AddedKey(name) => {
+                fence_tenant(target, name).await.map(|()| name)?
+            }
             Self::DeletedTenant(name) => copy_removals(source, target).await.map(|()| name)?,
-            Self::AddedKey(name) => name,
             Self::RevokedKey(name, hash) => {
                 let removals = Removals { keys: [hash.clone()].into(), ..Removals::default() };
                 ignore_codes(target.record_removals(&removals).await, &[ErrorCode::NotFound])?;
@@ -207,11 +209,31 @@ async fn check_builds_are_copied(
     Ok(())
 }
 
+/// Refuses `name` for a new tenant if a later cell would refuse its copy.
+async fn check_tenant_name(
+    region: &Arc<Region>,
+    name: &TenantName,
+    headers: &HeaderMap,
+) -> Result<(), ApiError> {
+    let cells = region.list_current_cells(headers).await?;
+    let read = BufferedRequest::new(Method::GET, format!("/v1/tenants/{name}"), headers);
+    // The first cell answers a request with the wrong role.
+    if cells[0].exchange(&read).await?.get_status() != StatusCode::NOT_FOUND {
+        return Ok(());
+    }
+    let check = BufferedRequest::new(Method::GET, format!("/v1/cell/tenants/{name}"), headers);
+    let check_cell = async |cell: &Arc<Cell>| {
+        ignore_not_found(cell.exchange(&check).await?.require_success()).map(drop)
+    };
+    join_all(cells[1..].iter().map(check_cell)).await.into_iter().collect()
+}
+
 pub(crate) async fn set_tenant(
     State(region): State<Arc<Region>>,
     Checked(Path(name)): Checked<Path<TenantName>>,
     request: BufferedRequest,
 ) -> Result<Response, ApiError> {
+    check_tenant_name(&region, &name, &request.headers).await?;
     let response = apply_change(&region, Subject::TenantSettings(name.clone()), &request).await?;
     if !response.status().is_success() {
         return Ok(response);
@@ -296,10 +318,22 @@ pub(crate) async fn delete_tenant(
 
 pub(crate) async fn add_key(
     State(region): State<Arc<Region>>,
-    Checked(Path((name, _))): Checked<Path<(TenantName, KeyHash)>>,
+    Checked(Path((name, hash))): Checked<Path<(TenantName, KeyHash)>>,
     request: BufferedRequest,
 ) -> Result<Response, ApiError> {
-    apply_change(&region, Subject::AddedKey(name), &request).await
+    let response = apply_change(&region, Subject::AddedKey(name.clone()), &request).await?;
+    if !response.status().is_success() {
+        return Ok(response);
+    }
+    // The copy revokes the key if a later cell has recorded its revocation.
+    let read =
+        BufferedRequest::new(Method::GET, format!("/v1/tenants/{name}/keys"), &request.headers);
+    let list = region.get_cell(CellNumber::FIRST)?.exchange(&read).await?.decode::<KeyList>();
+    let list = list.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+    if list.keys.iter().any(|key| key.hash == hash) {
+        return Ok(response);
+    }
+    Err(ErrorCode::AlreadyExists.with_message(Refusal::KeyExists(hash)))
 }
 
 /// Revokes the key in every cell that answers, also while the first one does not.

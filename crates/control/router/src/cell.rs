@@ -1,13 +1,15 @@
 //! The router's connection to one cell: the health of its replicas, and its limit on open requests.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{self, Either};
 use http::HeaderValue;
-use http_body_util::BodyExt;
+use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use sandplane_lifecycle::CellNumber;
 use sandplane_protocol::api::{self, CLUSTER_HEADER, CellMember};
@@ -16,7 +18,7 @@ use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode, RequestLimit};
 use sandplane_runtime::{Body, Instant, Request, Response, Runtime, TransportError};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::message::{BufferedRequest, BufferedResponse};
 
@@ -53,7 +55,7 @@ struct Replica {
     url: String,
     /// With the start of the probe in progress.
     health: Mutex<(Health, Option<Instant>)>,
-    silence: Notify,
+    silence: Arc<Notify>,
 }
 
 pub(crate) struct Cell {
@@ -249,6 +251,11 @@ impl Cell {
         let upgrade = UpgradeRequest::from_request(&request);
         let segment_count = if target == Target::Explicit { CELL_PREFIX_SEGMENT_COUNT } else { 0 };
         let attempt = self.runtime.send(self.address_request(request, segment_count, replica)?);
+        let silence = match target {
+            Target::Routed => replica.silence.clone().notified_owned().left_future(),
+            Target::Explicit => future::pending().right_future(),
+        };
+        let (silence, silence_error) = (Box::pin(silence), self.describe_silence());
         let result = match target {
             Target::Routed => self.run_until_silent(replica, attempt).await?,
             Target::Explicit => attempt.await,
@@ -259,14 +266,47 @@ impl Cell {
         })?;
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
             let relay = tunnel.relay(self.runtime.clone(), vec![self.limit.clone()], || true);
-            self.runtime.spawn_detached(relay.map(move |()| drop(permit)));
+            // Dropping the relay resets both connections.
+            let relay = future::select(Box::pin(relay), silence);
+            self.runtime.spawn_detached(relay.map(move |_| drop(permit)));
             return Ok(rewrite_response(response));
         }
-        let hold_permit = move |frame| {
-            let _owned_by_body = &permit;
-            frame
-        };
-        Ok(rewrite_response(response).map(|body| Body::new(body.map_frame(hold_permit))))
+        let failure = Some(silence.map(|()| silence_error));
+        Ok(rewrite_response(response)
+            .map(|body| Body::new(StreamedBody { body, failure, _permit: permit })))
+    }
+}
+
+/// The body of a forwarded response. It fails if it waits for a frame after `failure` has completed.
+struct StreamedBody<F> {
+    body: Body,
+    failure: Option<F>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl<F: Future<Output = ApiError> + Unpin> http_body::Body for StreamedBody<F> {
+    type Data = bytes::Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Self::Data>, Self::Error>>> {
+        if let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) {
+            return Poll::Ready(frame);
+        }
+        let Some(failure) = &mut self.failure else { return Poll::Ready(None) };
+        let error = ready!(failure.poll_unpin(context));
+        self.failure = None;
+        Poll::Ready(Some(Err(axum::Error::new(error))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 

@@ -33,6 +33,7 @@ pub use crate::addition::{AdditionError, CopyBuilds, add_cells, synchronize_cell
 pub use crate::convergence::follow_first_cell;
 use crate::message::BufferedRequest;
 use crate::region::Region;
+pub use crate::replication::register_build_copy;
 
 /// The default of [`RouterConfig::max_cell_requests`].
 pub const DEFAULT_MAX_CELL_REQUESTS: usize = 4096;

@@ -3,15 +3,19 @@
 //! Each copy reads the target, then the source, and repeats that until it finds no difference. A write names the
 //! target's generation from that read, so one that arrives after a later change is void. Deleted tenants and revoked
 //! keys need no generation, because every cell records them for good.
+//!
+//! Only such a record deletes a tenant or revokes a key in another cell. What the source merely lacks is withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use sandplane_client::{Cause, Client, ClientError};
-use sandplane_lifecycle::{Generation, ScopedName, TemplateName, TemplateTag, TenantName};
+use sandplane_lifecycle::{
+    Generation, KeyHash, LogIndex, ScopedName, TemplateName, TemplateTag, TenantName,
+};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     ApiKey, Quotas, Removals, SetTenant, SetTenantClosed, Template, Tenant, TenantCatalog,
-    UpdateTags,
+    UpdateTags, Withdrawal,
 };
 use sandplane_testpoint::is_bug_planted;
 
@@ -19,7 +23,7 @@ use sandplane_testpoint::is_bug_planted;
 const REMOVAL_CHUNK_LENGTH: usize = 4096;
 /// The answers to a write that another write has overtaken.
 const RACE_CODES: [ErrorCode; 2] = [ErrorCode::StaleEpoch, ErrorCode::NotFound];
-const MAX_PASS_COUNT: usize = 8;
+const MAX_PASS_COUNT: usize = 10;
 
 fn create_error(message: impl std::fmt::Display) -> ClientError {
     Cause::Api(ErrorCode::Unavailable.with_message(message)).into()
@@ -45,12 +49,61 @@ async fn read_tenant(
     Ok((tenant, keys.map(|list| list.keys).unwrap_or_default()))
 }
 
-/// Fails while `source` recovers, or is imported and lacks the other cells' changes. What it lacks then was not removed.
-async fn check_source_is_open(source: &Client) -> Result<(), ClientError> {
-    if source.get_cell().await?.is_open {
-        return Ok(());
+/// Tells whether the values that a pass has read from the source can lack a confirmed change.
+#[derive(Default)]
+struct SourceCheck {
+    /// That of the source at the previous pass.
+    counter_floor: Option<u64>,
+}
+
+impl SourceCheck {
+    /// Returns whether `source` has been open ever since the previous call, and so throughout the reads between the
+    /// two. Fails while it awaits the other cells' changes after a recovery.
+    async fn confirm_reads(&mut self, source: &Client) -> Result<bool, ClientError> {
+        let cell = source.get_cell().await?;
+        if !cell.is_open {
+            return Err(create_error("cell 1 has lost changes; run `sandplane cell sync`"));
+        }
+        Ok(self.counter_floor.replace(cell.counter_floor) == Some(cell.counter_floor)
+            || is_bug_planted("r41_copy_trusts_outdated_read"))
     }
-    Err(create_error("cell 1 was imported from a backup; run `sandplane cell sync`"))
+}
+
+/// Removes `keys` from tenant `name` in `target` at `generation`, or with `None` the tenant. Before rules version 6
+/// only a revocation or a delete can do that.
+async fn withdraw_from_tenant(
+    target: &Client,
+    name: &TenantName,
+    generation: LogIndex,
+    keys: Option<Vec<KeyHash>>,
+) -> Result<(), ClientError> {
+    let withdrawal = Withdrawal { keys, generation };
+    let result = match target.send_withdrawal(name, &withdrawal).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => match &withdrawal.keys {
+            Some(hashes) => {
+                for hash in hashes {
+                    ignore_codes(target.revoke_key(name, hash).await, &RACE_CODES)?;
+                }
+                Ok(())
+            }
+            None => target.delete_tenant(name).await.map(drop),
+        },
+        result => result,
+    };
+    ignore_codes(result, &RACE_CODES).map(drop)
+}
+
+/// Adds `key` to `target`, or revokes it in `source` if its revocation has reached only `target`.
+async fn copy_key(source: &Client, target: &Client, key: &ApiKey) -> Result<(), ClientError> {
+    match target.add_key(&key.tenant, &key.hash, &key.settings).await {
+        Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {
+            let catalog = read_catalog(target).await?;
+            let is_revoked = catalog.removals.keys.contains(&key.hash)
+                || !(catalog.records_removals || catalog.keys.iter().any(|it| it.hash == key.hash));
+            if is_revoked { source.revoke_key(&key.tenant, &key.hash).await } else { Ok(()) }
+        }
+        result => ignore_codes(result, &RACE_CODES).map(drop),
+    }
 }
 
 /// Makes the copies of tenant `name` void that are in transit to `target`. A change that restores the previous value
@@ -67,15 +120,15 @@ pub(crate) async fn fence_tenant(target: &Client, name: &TenantName) -> Result<(
     Ok(())
 }
 
-/// Gives `target` the settings and keys that tenant `name` has in `source`, or deletes the tenant there.
+/// Gives `target` the settings and keys that tenant `name` has in `source`, or withdraws the tenant there.
 pub(crate) async fn copy_tenant(
     source: &Client,
     target: &Client,
     name: &TenantName,
 ) -> Result<(), ClientError> {
-    let mut can_close = true;
+    let (mut can_close, mut source_check) = (true, SourceCheck::default());
     for _ in 0..MAX_PASS_COUNT {
-        // In this order, a key that only `target` has was revoked in `source`, and is not a new one.
+        // In this order, a key that only `target` has is not a new one of `source`.
         let (actual, actual_keys) = read_tenant(target, name).await?;
         let (expected, expected_keys) = read_tenant(source, name).await?;
         let get_settings = |tenant: &Tenant| (tenant.quotas, tenant.is_closed && can_close);
@@ -84,19 +137,24 @@ pub(crate) async fn copy_tenant(
         {
             return Ok(());
         }
-        check_source_is_open(source).await?;
-        for key in actual_keys.iter().filter(|key| !expected_keys.contains(key)) {
-            ignore_codes(target.revoke_key(name, &key.hash).await, &RACE_CODES)?;
+        if !source_check.confirm_reads(source).await? {
+            continue;
+        }
+        let generation = actual.as_ref().map(|tenant| tenant.generation).unwrap_or_default();
+        let extra_keys = actual_keys.iter().filter(|key| !expected_keys.contains(key));
+        let hashes =
+            Vec::from_iter(extra_keys.take(REMOVAL_CHUNK_LENGTH).map(|it| it.hash.clone()));
+        if !hashes.is_empty() {
+            withdraw_from_tenant(target, name, generation, Some(hashes)).await?;
+            continue;
         }
         let Some(Tenant { quotas, is_closed, .. }) = expected else {
             copy_tags(source, target, |template| template.get_tenant() == *name).await?;
-            ignore_codes(target.delete_tenant(name).await, &RACE_CODES)?;
+            withdraw_from_tenant(target, name, generation, None).await?;
             continue;
         };
         match actual {
-            Some(Tenant { generation, is_closed: was_closed, .. })
-                if was_closed != is_closed && can_close =>
-            {
+            Some(Tenant { is_closed: was_closed, .. }) if was_closed != is_closed && can_close => {
                 let request = SetTenantClosed { is_closed, generation };
                 match target.set_tenant_closed(name, request).await {
                     // Its rules are those of the previous release.
@@ -106,19 +164,12 @@ pub(crate) async fn copy_tenant(
             }
             Some(tenant) if tenant.quotas == quotas => {}
             _ => {
-                let generation = Some(actual.map(|tenant| tenant.generation).unwrap_or_default());
-                let result = target.set_tenant(name, SetTenant { quotas, generation }).await;
-                ignore_codes(result, &RACE_CODES)?;
+                let request = SetTenant { quotas, generation: Some(generation) };
+                ignore_codes(target.set_tenant(name, request).await, &RACE_CODES)?;
             }
         }
         for key in expected_keys.iter().filter(|key| !actual_keys.contains(key)) {
-            match ignore_codes(target.add_key(name, &key.hash, &key.settings).await, &RACE_CODES) {
-                // Its revocation has reached only `target`.
-                Err(error) if error.code() == Some(ErrorCode::AlreadyExists) => {
-                    source.revoke_key(name, &key.hash).await?;
-                }
-                result => _ = result?,
-            }
+            copy_key(source, target, key).await?;
         }
     }
     Err(create_error(format_args!("tenant {name} changed during each of {MAX_PASS_COUNT} copies")))
@@ -207,8 +258,8 @@ fn keep_first_refusal(
     }
 }
 
-/// Gives `first`, which was imported from a backup, the removals of `other`. Unless `other` was imported too, it has
-/// every confirmed change, so `first` also gets its tenants, quotas and keys. A copy would otherwise undo those.
+/// Gives `first`, which has lost changes, the removals, tenants and keys of `other`. If `other` is open, it has every
+/// confirmed change, so its quotas also replace those of `first`. A copy would otherwise undo those.
 pub(crate) async fn recover_tenants(
     first: &Client,
     other: &Client,
@@ -216,13 +267,13 @@ pub(crate) async fn recover_tenants(
 ) -> Result<(), ClientError> {
     let catalog = read_catalog(other).await?;
     add_removals(first, &read_catalog(first).await?, &catalog.removals).await?;
-    if !is_other_open {
-        return Ok(());
-    }
     let deleted_names = read_catalog(first).await?.removals.tenants;
+    // Generation 0 replaces the quotas of no tenant.
+    let generation = (!is_other_open).then_some(LogIndex(0));
     for Tenant { name, quotas, .. } in catalog.tenants {
         if !deleted_names.contains(&name) {
-            first.set_tenant(&name, SetTenant { quotas, generation: None }).await?;
+            let result = first.set_tenant(&name, SetTenant { quotas, generation }).await;
+            ignore_codes(result, if is_other_open { &[] } else { &[ErrorCode::StaleEpoch] })?;
         }
     }
     for key in catalog.keys.iter().filter(|key| !deleted_names.contains(&key.tenant)) {
@@ -230,6 +281,18 @@ pub(crate) async fn recover_tenants(
         ignore_codes(result, &[ErrorCode::AlreadyExists])?;
     }
     Ok(())
+}
+
+/// Registers in `target` the copy of another cell's `build`. It names no tags, which would apply however late it
+/// arrives, unless `target` needs one: as the first cell, or before rules version 6.
+pub async fn register_build_copy(target: &Client, build: &Template) -> Result<(), ClientError> {
+    let untagged_build = Template { tags: BTreeSet::new(), ..build.clone() };
+    match target.register_template(&untagged_build).await {
+        Err(error) if error.code() == Some(ErrorCode::InvalidRequest) => {
+            target.register_template(build).await.map(drop)
+        }
+        result => result.map(drop),
+    }
 }
 
 /// The `upload_id` of the build that each tag of one template selects.
@@ -280,6 +343,7 @@ pub(crate) async fn copy_template_tags(
     let name = &if is_private_only { name.to_unqualified() } else { name.clone() };
     let is_selected =
         |build: &Template| build.name == *name && (build.is_private || !is_private_only);
+    let mut source_check = SourceCheck::default();
     for _ in 0..MAX_PASS_COUNT {
         let (mut actual, generation) = read_tags(target, is_selected).await?;
         let actual = actual.remove(name).unwrap_or_default();
@@ -287,7 +351,9 @@ pub(crate) async fn copy_template_tags(
         if actual == expected {
             return Ok(());
         }
-        check_source_is_open(source).await?;
+        if !source_check.confirm_reads(source).await? {
+            continue;
+        }
         let tags = actual.keys().chain(expected.keys());
         let tags = tags.map(|tag| (tag.clone(), expected.get(tag).copied())).collect();
         match target.send_tag_update(name, &UpdateTags { tags, generation }).await {

@@ -4,7 +4,7 @@ use http::Method;
 use sandplane_lifecycle::{CellNumber, SessionId, SnapshotName, TemplateName, TenantName};
 use sandplane_protocol::api::{
     Cell, CellMember, CellStep, ExportedIds, Removals, SessionCell, SetTenantClosed, Tenant,
-    TenantCatalog,
+    TenantCatalog, Withdrawal,
 };
 
 use crate::exchange::{Request, decode_json};
@@ -95,6 +95,16 @@ impl Client {
         request: SetTenantClosed,
     ) -> Result<Tenant, ClientError> {
         self.post_json(format!("/v1/cell/tenants/{name}"), &request, Latency::Store).await
+    }
+
+    /// Removes tenant `name` or keys of it from one cell, without recording a delete or a revocation.
+    pub async fn send_withdrawal(
+        &self,
+        name: &TenantName,
+        withdrawal: &Withdrawal,
+    ) -> Result<(), ClientError> {
+        let request = Request::new(Method::POST, format!("/v1/cell/withdrawals/{name}"));
+        self.send_with_failover(&request.with_json(withdrawal), Latency::Store).await.map(drop)
     }
 
     /// Makes the updates of the tags of template `name` void that are in transit to one cell.

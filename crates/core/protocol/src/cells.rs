@@ -73,6 +73,9 @@ pub struct Cell {
     pub is_open: bool,
     /// Whether it can have sessions whose ids a later cell owns.
     pub may_hold_foreign_ids: bool,
+    /// Rises with each recovery of the cluster.
+    #[serde(default)]
+    pub counter_floor: u64,
 }
 
 /// Body of `POST /v1/cell`: one repeatable step of a cell's addition.

@@ -159,6 +159,18 @@ pub struct SetTenantClosed {
     pub generation: LogIndex,
 }
 
+/// Body of `POST /v1/cell/withdrawals/{name}`: what a later cell has of a tenant, and the first cell lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Withdrawal {
+    /// The hashes of keys, or null for the tenant with all of its keys.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub keys: Option<Vec<KeyHash>>,
+    /// The tenant's `generation`, which rises.
+    #[schema(value_type = u64)]
+    pub generation: LogIndex,
+}
+
 /// What never returns. It is the body of `POST /v1/cell/removals`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

@@ -10,7 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use sandplane_client::{Client, parse_base_url};
 use sandplane_lifecycle::{CellNumber, ClusterId};
 use sandplane_protocol::api::Template;
-use sandplane_router::{add_cells, synchronize_cells};
+use sandplane_router::{AdditionError, add_cells, register_build_copy, synchronize_cells};
 use sandplane_runtime_tokio::{S3Config, S3Store, create_runtime};
 use sandplane_snapshot::{EngineConfig, SnapshotEngine};
 use serde::Serialize;
@@ -76,7 +76,9 @@ pub(crate) async fn run_cell_command(arguments: CellArguments) -> anyhow::Result
             (add_local_cells(&client, &[client.with_urls(urls.clone())?], &read_s3_config).await)
                 .context("the cell is not added completely; repeat the command to continue")?;
         }
-        CellCommand::Sync { s3 } => synchronize(&client, &|| connection.read_s3_config(s3)).await?,
+        CellCommand::Sync { s3 } => {
+            synchronize_cells(&client, &create_copier(&|| connection.read_s3_config(s3))).await?
+        }
         CellCommand::List => {}
     }
     list_cells(&client, format).await
@@ -102,12 +104,18 @@ pub(crate) async fn add_local_cells(
     Ok(add_cells(entry, new_cells, &create_copier(read_s3_config)).await?)
 }
 
-/// Calls [`synchronize_cells`] likewise.
-pub(crate) async fn synchronize(
+/// Calls [`synchronize_cells`] likewise, after a build. A cell's refusal of a tenant is only a warning.
+pub(crate) async fn distribute_builds(
     entry: &Client,
     read_s3_config: ReadS3Config<'_>,
 ) -> anyhow::Result<()> {
-    Ok(synchronize_cells(entry, &create_copier(read_s3_config)).await?)
+    match synchronize_cells(entry, &create_copier(read_s3_config)).await {
+        Err(error @ AdditionError::Tenant(..)) => {
+            print_diagnostic(format_args!("Warning: {:#}", anyhow::Error::new(error)));
+            Ok(())
+        }
+        result => Ok(result?),
+    }
 }
 
 async fn copy_builds(
@@ -144,13 +152,13 @@ async fn copy_builds(
         ));
         let snapshot = build.to_snapshot().context("invalid manifest_hash")?;
         target_engine.copy_template_upload(&source_engine, &snapshot).await?;
-        anyhow::Ok(target.register_template(build).await?)
+        anyhow::Ok(register_build_copy(&target, build).await?)
     };
     // One template's failure stops no other.
     let mut result = Ok(());
     for build in &builds {
         let copy = copy_build(build).await.with_context(|| format!("template {}", build.name));
-        result = result.and(copy.map(drop));
+        result = result.and(copy);
     }
     result
 }

@@ -183,7 +183,7 @@ pub(crate) async fn run_template_command(arguments: TemplateArguments) -> anyhow
         }
     };
     let operator = connection.connect(connection.create_client_config()?)?;
-    (super::cell::synchronize(&operator, &|| connection.read_s3_config(&build.s3)).await)
+    (super::cell::distribute_builds(&operator, &|| connection.read_s3_config(&build.s3)).await)
         .context("the build has not reached all cells; run `sandplane cell sync`")
         .context(crate::RequestApplied)?;
     format

@@ -265,6 +265,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r41_resume_ignores_quota", Isolation, "quota_exceeded", 200),
     expect_swarm("r41_stale_replica_accepts_key", Isolation, "revoked_key_accepted", 400),
     expect_test("r41_cell_never_catches_up", REGION_CATALOG_TEST),
+    expect_test("r41_copy_trusts_outdated_read", "control/router/tests/region/removals.rs"),
     expect_test("r41_delete_skips_closing", REGION_CATALOG_TEST),
     expect_test("r41_forgets_unknown_key", REGION_CATALOG_TEST),
     expect_test("r41_imported_cell_accepts_keys", REGION_CATALOG_TEST),

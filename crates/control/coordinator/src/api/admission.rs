@@ -22,7 +22,7 @@ use sandplane_testpoint::is_bug_planted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::access::{Role, authorize_request};
-use super::scope::run_as;
+use super::scope::{confirm_key, run_as};
 use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::backlog::CommandKind;
@@ -155,10 +155,15 @@ pub(super) async fn require_permit(
     let response =
         REQUEST_SLOTS.scope(RefCell::new(slots), run_as(principal, next.run(request))).await;
     // The response can show a later state than the check did, such as the binding of a later epoch.
+    check_key_fence(key_fence.as_ref()).map(|()| response)
+}
+
+/// Fails once `key_fence` has closed.
+pub(super) fn check_key_fence(key_fence: Option<&ResponseFence>) -> Result<(), ApiError> {
     if key_fence.is_some_and(|fence| !fence.is_open()) {
         return Err(ErrorCode::Unavailable.with_message("the key was revoked during the request"));
     }
-    Ok(response)
+    Ok(())
 }
 
 /// Keeps the sender of `request` from holding back its body until after its key's revocation. A JSON body is read
@@ -184,6 +189,7 @@ pub(super) async fn run_batch_item<T>(
             "the item has waited behind other items for {ITEM_PERMIT_TIMEOUT:?}"
         )));
     };
+    confirm_key(node).await?;
     let slots = RequestSlots { permit: Some(permit), ..RequestSlots::default() };
     REQUEST_SLOTS.scope(RefCell::new(slots), handler).await
 }

@@ -45,6 +45,7 @@ fn describe_cell(state: &ClusterState) -> Result<api::Cell, ApiError> {
         pending_imports: state.list_pending_imports(),
         is_open: state.is_open_cell(),
         may_hold_foreign_ids: state.may_hold_foreign_ids(),
+        counter_floor: state.get_counter_floor(),
     })
 }
 

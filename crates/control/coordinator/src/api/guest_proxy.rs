@@ -21,7 +21,7 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::record_coverage;
 
-use super::admission::{attach_permit, release_slots};
+use super::admission::{attach_permit, check_key_fence, release_slots};
 use super::resume::{ResumeRequest, resume, wait_for_applied_binding};
 use super::wait::{HOST_TIMEOUT, wait_for_session};
 use crate::node::Node;
@@ -51,6 +51,7 @@ pub(super) async fn proxy_guest_request(
     let (mut session, _) = resume(&node, &path.id, ResumeRequest::default()).await?;
     release_slots();
     let forward = async |session: &api::Session, request| {
+        check_key_fence(super::scope::create_key_fence(&node).as_ref())?;
         let binding = session.binding.clone().expect("an active session has a binding");
         let fence = create_fence(node.clone(), path.id.clone(), session.rollback_count);
         forward_request(&node, &path.id, binding, fence, request).await

@@ -74,7 +74,7 @@ use crate::node::Node;
         cells::get_cell, cells::apply_step, cells::export_ids, cells::locate_session,
         cells::get_name_fence, cells::advance_name_fence,
         tenant_copies::get_tenant_catalog, tenant_copies::set_tenant_closed, tenant_copies::record_removals,
-        tenant_copies::fence_tags,
+        tenant_copies::fence_tags, tenant_copies::check_tenant_name, tenant_copies::apply_withdrawal,
     )
 )]
 struct ApiDocument;
@@ -160,7 +160,11 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route("/v1/cell", post(cells::apply_step))
         .route("/v1/cell/exports/{number}", get(cells::export_ids))
         .route("/v1/cell/tenants", get(tenant_copies::get_tenant_catalog))
-        .route("/v1/cell/tenants/{name}", post(tenant_copies::set_tenant_closed))
+        .route(
+            "/v1/cell/tenants/{name}",
+            get(tenant_copies::check_tenant_name).post(tenant_copies::set_tenant_closed),
+        )
+        .route("/v1/cell/withdrawals/{name}", post(tenant_copies::apply_withdrawal))
         .route("/v1/cell/removals", post(tenant_copies::record_removals))
         .route("/v1/tenants", get(tenants::list_tenants))
         .route(

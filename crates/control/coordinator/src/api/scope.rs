@@ -97,6 +97,11 @@ pub(super) fn get_key() -> Option<Arc<ApiKey>> {
     PRINCIPAL.with(|principal| principal.key.as_ref().map(|(_, key)| key.clone()))
 }
 
+/// See [`Principal::confirm_key`].
+pub(super) async fn confirm_key(node: &Node) -> Result<(), ApiError> {
+    PRINCIPAL.with(Principal::clone).confirm_key(node).await
+}
+
 /// See [`Principal::create_key_fence`].
 pub(super) fn create_key_fence(node: &Arc<Node>) -> Option<ResponseFence> {
     PRINCIPAL.with(|principal| principal.create_key_fence(node))

@@ -10,6 +10,7 @@ use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 
 use super::commit;
+use super::conversions::to_api_error;
 use super::scope::qualify_name;
 use super::tenants::{describe_key, describe_tenant};
 use crate::controllers::recovery::read_recovered_state;
@@ -75,6 +76,42 @@ pub(super) async fn set_tenant_closed(
     let tenant = (node.read(|state| describe_tenant(state, name)))
         .map_err(|error| ErrorCode::Unavailable.with_message(error))?;
     Ok(Json(api::Tenant { generation, is_closed: request.is_closed, ..tenant }))
+}
+
+/// Check that the cluster has no record of a former tenant with this name. A router asks all cells before a create.
+#[utoipa::path(
+    get, path = "/v1/cell/tenants/{name}", params(("name" = String, Path)),
+    responses((status = 204, description = "It has none"), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn check_tenant_name(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<TenantName>>,
+) -> Result<StatusCode, ApiError> {
+    read_recovered_state(&node).await?.check_tenant_remains(&name).map_err(to_api_error)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Remove a tenant or keys that the first cell lacks. They can be added again.
+#[utoipa::path(
+    post, path = "/v1/cell/withdrawals/{name}", params(("name" = String, Path)), request_body = api::Withdrawal,
+    responses((status = 204, description = "They are removed"), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn apply_withdrawal(
+    State(node): State<Arc<Node>>,
+    Checked(Path(name)): Checked<Path<TenantName>>,
+    JsonBody(api::Withdrawal { keys, generation }): JsonBody<api::Withdrawal>,
+) -> Result<StatusCode, ApiError> {
+    require_version6_rules(&node).await?;
+    let command = match keys {
+        Some(hashes) => TenantCommand::WithdrawKeys(name, generation, hashes),
+        None => TenantCommand::WithdrawTenant(name, generation),
+    };
+    // Callers take `not_found` for a cell that cannot withdraw.
+    commit(&node, command).await.map_err(|error| match error.code {
+        ErrorCode::NotFound => ErrorCode::StaleEpoch.with_message(error),
+        _ => error,
+    })?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Record the tenants that another cell has deleted, and the keys that it has revoked. Before rules version 6, it

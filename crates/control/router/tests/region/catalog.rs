@@ -22,7 +22,7 @@ const SEED_COUNT: u64 = 2;
 const CHANGE_COUNT: usize = 14;
 const MIXED_CHANGE_COUNT: usize = 8;
 
-fn parse_name<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
+pub(crate) fn parse_name<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
     text.parse().unwrap()
 }
 
@@ -30,26 +30,34 @@ fn format_secret(number: usize) -> String {
     format!("{number:040x}")
 }
 
-fn hash_key(number: usize) -> KeyHash {
+pub(crate) fn hash_key(number: usize) -> KeyHash {
     hash_api_key(&format_secret(number)).unwrap()
 }
 
-async fn set_quota(client: &Client, name: &str, sessions: u64) -> Result<(), ClientError> {
+pub(crate) async fn set_quota(
+    client: &Client,
+    name: &str,
+    sessions: u64,
+) -> Result<(), ClientError> {
     let quotas = Quotas { sessions: Some(sessions), ..Quotas::default() };
     client.set_tenant(&parse_name(name), SetTenant { quotas, generation: None }).await.map(drop)
 }
 
-async fn add_key(client: &Client, tenant: &str, number: usize) -> Result<(), ClientError> {
+pub(crate) async fn add_key(
+    client: &Client,
+    tenant: &str,
+    number: usize,
+) -> Result<(), ClientError> {
     client.add_key(&parse_name(tenant), &hash_key(number), &KeySettings::default()).await.map(drop)
 }
 
-async fn move_tag(client: &Client, upload_id: u64) -> Result<(), ClientError> {
+pub(crate) async fn move_tag(client: &Client, upload_id: u64) -> Result<(), ClientError> {
     let tags = [(parse_name("default"), Some(upload_id))].into();
     client.update_tags(&parse_name("base"), tags).await.map(drop)
 }
 
 /// Returns the quota of tenant `north`, and the `upload_id` that the default tag of `base` selects.
-fn read_settings(state: &ClusterState) -> [Option<u64>; 2] {
+pub(crate) fn read_settings(state: &ClusterState) -> [Option<u64>; 2] {
     let quota = state.require_tenant(&parse_name("north")).unwrap().quotas.sessions;
     let mut builds = state.templates();
     let build = builds.find(|build| state.list_build_tags(build).contains(&parse_name("default")));
@@ -207,7 +215,7 @@ fn run_seed(seed: u64) {
     });
 }
 
-fn expect_violation(bug: &'static str, test: fn()) {
+pub(crate) fn expect_violation(bug: &'static str, test: fn()) {
     let panic = catch_unwind(|| run_with_planted_bug(bug, test)).expect_err(bug);
     let message = panic.downcast::<String>().unwrap();
     assert!(message.contains("violation"), "{bug} failed for another reason: {message}");
@@ -237,6 +245,22 @@ fn each_planted_bug_undoes_a_change_or_leaves_a_difference() {
     ] {
         expect_violation(bug, || (0..SEED_COUNT).for_each(run_seed));
     }
+}
+
+#[test]
+fn late_copy_of_a_build_moves_no_tag() {
+    run_test(2, async |fixture| {
+        fixture.add_cell(1).await.unwrap();
+        let ((_, router), second) = (fixture.start_router("router", 0), &fixture.clusters[1]);
+        set_quota(&router, "north", 1).await.unwrap();
+        fixture.add_build("base", 1).await;
+        let mut build = fixture.upload_build("base", 2).await.remove(1);
+        build.tags = [parse_name("default")].into();
+        move_tag(&router, 1).await.unwrap();
+        sandplane_router::register_build_copy(&second.client, &build).await.unwrap();
+        assert!(second.read_state(|state| state.find_build(&build.name, 2).is_some()));
+        assert_eq!(second.read_state(read_settings)[1], Some(1));
+    });
 }
 
 fn import_each_cell() {

@@ -238,6 +238,14 @@ impl Fixture {
 
     /// Registers an empty build of template `name` in every cluster, with a tag that is named after `upload_id`.
     pub(crate) async fn add_build(&self, name: &str, upload_id: u64) {
+        for (cluster, build) in self.clusters.iter().zip(self.upload_build(name, upload_id).await) {
+            cluster.client.register_template(&build).await.unwrap();
+        }
+    }
+
+    /// Stores the build of [`Self::add_build`], and returns its registration for each cluster.
+    pub(crate) async fn upload_build(&self, name: &str, upload_id: u64) -> Vec<Template> {
+        let mut builds = Vec::new();
         let process = self.world.start_process(&format!("builder-{name}-{upload_id}"));
         let (runtime, size) = (process.runtime(), VmSize { memory_bytes: 4096, disk_bytes: 4096 });
         for cluster in &self.clusters {
@@ -269,8 +277,9 @@ impl Fixture {
             let build =
                 Template::from_snapshot(&engine.upload(request).await.unwrap(), size).unwrap();
             let tags = [format!("v{upload_id}").parse().unwrap()].into();
-            cluster.client.register_template(&Template { tags, ..build }).await.unwrap();
+            builds.push(Template { tags, ..build });
         }
+        builds
     }
 
     /// Starts a router that knows only the cluster at `index`, and returns it with a client of it.

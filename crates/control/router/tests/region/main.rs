@@ -5,5 +5,6 @@
 mod catalog;
 mod fixture;
 mod names;
+mod removals;
 mod routing;
 mod uniqueness;

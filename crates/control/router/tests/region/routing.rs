@@ -1,10 +1,12 @@
 //! The router's answers while a cell hangs, is replaced by an empty cluster, or is imported from a backup.
 
+use axum::routing::get;
 use futures::future::{join, join_all};
 use sandplane_client::{Client, Outcome};
 use sandplane_lifecycle::{CellNumber, Refusal, SessionId};
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::{KeySettings, Quotas, SetTenant, hash_api_key};
+use sandplane_protocol::api::{CellStep, KeySettings, Quotas, SetTenant, hash_api_key};
+use sandplane_runtime::Body;
 use serde_json::json;
 
 use crate::fixture::{MAX_CELL_REQUESTS, SECOND, create_request, run_test};
@@ -83,6 +85,44 @@ fn hung_cell_delays_no_other_and_takes_a_bounded_number_of_requests() {
         assert!(fixture.world.now() - start_time < SECOND / 2);
         fixture.clusters[1].set_isolated(false);
         assert_eq!(try_create(&client, &"cell2-a".parse().unwrap()).await, None);
+    });
+}
+
+#[test]
+fn response_fails_once_its_replica_is_silent() {
+    run_test(1, async |fixture| {
+        // This replica describes the cell, and never ends a guest's response.
+        let (replica, client) =
+            (fixture.world.start_process("replica"), &fixture.clusters[0].client);
+        fixture.add_cell(0).await.unwrap();
+        let mut cell = client.get_cell().await.unwrap();
+        cell.region.members[0].urls = vec!["http://replica".to_owned()];
+        let (member, silence_time) =
+            (cell.region.members[0].clone(), fixture.world.now() + 30 * SECOND);
+        cell.region.version =
+            client.apply_cell_step(&CellStep::AddMember(member)).await.unwrap().region.version;
+        let world = fixture.world.clone();
+        let describe_cell = async move || {
+            if world.now() > silence_time {
+                futures::future::pending::<()>().await;
+            }
+            axum::Json(cell)
+        };
+        let stream_body =
+            async || Body::from_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>());
+        replica.serve(
+            "http://replica",
+            axum::Router::new().route("/v1/cell", get(describe_cell)).fallback(stream_body),
+        );
+        fixture.start_router("router", 0);
+        fixture.world.sleep(SECOND).await;
+        let request = http::Request::get("http://router/v1/sessions/cell1-a/guest/disk");
+        let request = request.header("authorization", "Bearer token").body(Body::empty()).unwrap();
+        let response = fixture.runtime.send(request).await.unwrap();
+        assert_eq!(response.status(), 200);
+        let read = sandplane_protocol::json::read_body(response.into_body(), usize::MAX);
+        fixture.runtime.timeout(60 * SECOND, read).await.expect("the body hangs").unwrap_err();
+        assert!(fixture.world.now() > silence_time);
     });
 }
 

@@ -157,7 +157,9 @@ impl Transaction<'_> {
             self.accepted.is_new = false;
             return Ok(());
         }
-        if new_tags.is_empty() {
+        // A later cell keeps a build without a tag while the first cell has it.
+        let is_copy = self.state.get_catalog_source().is_some() && self.state.has_version6_rules();
+        if new_tags.is_empty() && !is_copy {
             return Err(Refusal::OutOfRange(
                 "tags is empty; a build needs at least one".to_owned(),
             ));

@@ -86,7 +86,7 @@ pub(crate) struct CellFields {
     /// Whether it had any session when a later cell was added.
     #[tag(7)]
     may_hold_foreign_ids: bool,
-    /// Whether `region` is from an imported backup, and so can lack later cells.
+    /// Whether `region` is from an imported backup or an archive with a gap, and so can lack later cells.
     #[tag(8)]
     is_region_unconfirmed: bool,
     /// The log index of the latest [`crate::CellCommand::FenceSnapshotName`], by [`format_fence_key`].

@@ -357,6 +357,9 @@ impl Transaction<'_> {
             self.state.recovery.whole_history_floor = floor;
         }
         (self.state.counter_floor, self.state.recovery.is_imported) = (floor, false);
+        if replay.has_gap && self.state.has_version6_rules() {
+            self.require_region_confirmation();
+        }
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             // If it has never run, the next agent reports it as unassigned.
             session.starting = None;

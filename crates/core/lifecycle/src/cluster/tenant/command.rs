@@ -13,7 +13,7 @@ pub enum TenantCommand {
     /// Creates a tenant, or replaces the quotas that it has at this generation.
     #[tag(1)]
     Set(TenantName, LogIndex, Quotas),
-    /// Deletes a tenant that owns nothing at this generation, and revokes its keys.
+    /// Deletes a tenant that owns nothing at this generation, and revokes its keys. A later cell of a region refuses it.
     #[tag(2)]
     Delete(TenantName, LogIndex),
     /// Adds a key, unless it was revoked.
@@ -28,6 +28,12 @@ pub enum TenantCommand {
     /// Records the tenants that another cell has deleted, and the keys that it has revoked.
     #[tag(6)]
     RecordRemovals(Vec<TenantName>, Vec<KeyHash>),
+    /// Removes these keys of a tenant at this generation, which rises. Unlike revoked keys, they can be added again.
+    #[tag(7)]
+    WithdrawKeys(TenantName, LogIndex, Vec<KeyHash>),
+    /// Likewise removes a tenant that owns nothing, with its keys.
+    #[tag(8)]
+    WithdrawTenant(TenantName, LogIndex),
 }
 
 impl TenantCommand {
@@ -43,6 +49,12 @@ impl TenantCommand {
             Self::RecordRemovals(tenants, keys) => {
                 transaction.record_removals(&tenants, keys);
                 Ok(())
+            }
+            Self::WithdrawKeys(name, generation, hashes) => {
+                transaction.withdraw_keys(name, generation, &hashes)
+            }
+            Self::WithdrawTenant(name, generation) => {
+                transaction.withdraw_tenant(&name, generation)
             }
         }
     }

@@ -1,7 +1,8 @@
 //! Deleted tenants and revoked keys (R41).
 //!
 //! Both are recorded for good, and neither a name nor a key is used again. So no late message undoes a removal,
-//! and cells can exchange their removals in any order.
+//! and cells can exchange their removals in any order. Only an operator's request causes one. What a later cell has
+//! and the first one merely lacks is *withdrawn*, which leaves no record.
 
 use sandplane_testpoint::is_bug_planted;
 
@@ -37,6 +38,11 @@ impl ClusterState {
         Ok(())
     }
 
+    fn list_tenant_keys(&self, name: &TenantName) -> Vec<KeyHash> {
+        let keys = self.list_keys().filter(|(_, key)| key.tenant == *name);
+        keys.map(|(hash, _)| hash.clone()).collect()
+    }
+
     fn list_tenant_builds(&self, name: &TenantName) -> impl Iterator<Item = &Template> {
         self.templates().filter(move |build| build.get_upload().0.get_tenant() == *name)
     }
@@ -48,16 +54,36 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    fn require_tenant_at(
+        &self,
+        name: &TenantName,
+        generation: LogIndex,
+    ) -> Result<Tenant, Refusal> {
+        let tenant = self.state.require_tenant(name)?;
+        if tenant.generation != generation {
+            return Err(Refusal::StaleTenant(name.clone(), tenant.generation));
+        }
+        Ok(tenant)
+    }
+
+    fn check_removable(&self, name: &TenantName, generation: LogIndex) -> Result<(), Refusal> {
+        if name.is_default() {
+            return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
+        }
+        self.require_tenant_at(name, generation)?;
+        if self.state.is_tenant_in_use(name) {
+            return Err(Refusal::TenantInUse(name.clone()));
+        }
+        Ok(())
+    }
+
     pub(super) fn set_tenant_closed(
         &mut self,
         name: TenantName,
         generation: LogIndex,
         is_closed: bool,
     ) -> Result<(), Refusal> {
-        let tenant = self.state.require_tenant(&name)?;
-        if tenant.generation != generation {
-            return Err(Refusal::StaleTenant(name, tenant.generation));
-        }
+        let tenant = self.require_tenant_at(&name, generation)?;
         if is_closed && name.is_default() {
             return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
         }
@@ -73,17 +99,44 @@ impl Transaction<'_> {
         name: &TenantName,
         generation: LogIndex,
     ) -> Result<(), Refusal> {
-        if name.is_default() {
-            return Err(Refusal::OutOfRange(format!("tenant {name} cannot be deleted")));
+        if self.state.require_tenant(name).is_err() {
+            return Ok(());
         }
-        let Ok(tenant) = self.state.require_tenant(name) else { return Ok(()) };
-        if tenant.generation != generation {
-            return Err(Refusal::StaleTenant(name.clone(), tenant.generation));
-        }
-        if self.state.is_tenant_in_use(name) {
-            return Err(Refusal::TenantInUse(name.clone()));
+        self.check_removable(name, generation)?;
+        if self.state.get_catalog_source().is_some() && self.state.has_version6_rules() {
+            return Err(Refusal::CellConflict(format!(
+                "only cell 1 deletes a tenant; delete {name} through the router"
+            )));
         }
         self.remove_tenant(name);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_keys(
+        &mut self,
+        name: TenantName,
+        generation: LogIndex,
+        hashes: &[KeyHash],
+    ) -> Result<(), Refusal> {
+        let tenant =
+            Tenant { generation: self.index(), ..self.require_tenant_at(&name, generation)? };
+        for hash in hashes {
+            if self.state.get_key(hash).is_some_and(|key| key.tenant == name) {
+                self.state.tenant.keys.remove(hash);
+            }
+        }
+        self.state.tenant.tenants.insert(name, tenant);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_tenant(
+        &mut self,
+        name: &TenantName,
+        generation: LogIndex,
+    ) -> Result<(), Refusal> {
+        self.check_removable(name, generation)?;
+        self.withdraw_keys(name.clone(), generation, &self.state.list_tenant_keys(name))?;
+        self.state.tenant.tenants.remove(name);
         Ok(())
     }
 
@@ -104,8 +157,7 @@ impl Transaction<'_> {
     }
 
     fn remove_tenant(&mut self, name: &TenantName) {
-        let keys = self.state.list_keys().filter(|(_, key)| key.tenant == *name);
-        for hash in Vec::from_iter(keys.map(|(hash, _)| hash.clone())) {
+        for hash in self.state.list_tenant_keys(name) {
             self.state.tenant.keys.insert(hash, None);
         }
         self.state.tenant.tenants.remove(name);
