@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::{Stream, StreamExt};
-use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder, StoredMembership};
@@ -23,11 +22,6 @@ use crate::{Applied, StateMachine};
 const MAX_ENTRIES_PER_LOCK: usize = 64;
 /// Limits the results that wait for their announcement.
 const MAX_ENTRIES_PER_BATCH: usize = 4096;
-/// The log gains at least one entry for this many bytes of a snapshot before the next is written.
-/// Snapshots then take a fixed share of the CPU, and replaying the log less time than loading one.
-const SNAPSHOT_BYTES_PER_ENTRY: u64 = 2048;
-/// A leader keeps this many times as many entries for a peer that lags.
-const LAGGING_PEER_FACTOR: u64 = 3;
 
 /// The local state, and the position of the last entry that it includes.
 #[derive(Clone, Default)]
@@ -70,22 +64,6 @@ impl<M: StateMachine> Node<M> {
         self.snapshots.replace(snapshot).await
     }
 
-    /// Returns whether the log since the stored snapshot is long enough to justify another.
-    fn is_snapshot_due(&self) -> bool {
-        let applied_index = self.applied_position.get().unwrap_or_default().index;
-        let entry_count = applied_index.saturating_sub(self.snapshots.get_stored_index());
-        let min_entry_count = self.snapshots.estimate_encoded_length() / SNAPSHOT_BYTES_PER_ENTRY;
-        // The purge that follows would make a peer that restarts or receives a snapshot need another.
-        let is_peer_lagging = || {
-            let Ok(raft) = self.get_raft() else { return false };
-            let matched_ids =
-                raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-            let min_index = applied_index.saturating_sub(self.config.tuning.retained_entry_count);
-            matched_ids.values().any(|id| id.map_or(0, |id| id.index()) < min_index)
-        };
-        entry_count >= min_entry_count * if is_peer_lagging() { LAGGING_PEER_FACTOR } else { 1 }
-    }
-
     /// Stores `snapshot` and replaces the state by it.
     pub(crate) async fn install_snapshot(&self, snapshot: Snapshot<M>) -> io::Result<()> {
         self.snapshots.save(snapshot.clone()).await?;
@@ -98,6 +76,7 @@ impl<M: StateMachine> Node<M> {
             std::mem::replace(&mut applied.machine, state)
         };
         drop_in_background(replaced);
+        self.compaction.reset_counters();
         (self.on_apply)(Applied::Snapshot);
         self.log.record_apply(position.index);
         self.applied_position.set(Some(position));
@@ -138,6 +117,7 @@ impl<M: StateMachine> Node<M> {
         for entry in entries {
             let position @ Position { term, index } = entry.log_id.into();
             if let EntryPayload::Normal(Operation::Apply { id, command }) = &entry.payload {
+                let length = command.len();
                 let command = M::decode_command(command).map_err(|error| {
                     io::Error::other(format!(
                         "cannot decode the command at index {index}: {error}; a newer release may \
@@ -145,7 +125,9 @@ impl<M: StateMachine> Node<M> {
                     ))
                 })?;
                 let index = LogIndex(index + state.machine.get_index_offset());
-                results.push((*id, state.machine.apply(Term(term), index, command)));
+                let (output, effect) = state.machine.apply(Term(term), index, command);
+                self.compaction.record_command(length, M::count_changes(&effect));
+                results.push((*id, (output, effect)));
             }
             state.position = Some(position);
         }
@@ -219,11 +201,13 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Applier<M> {
     type SnapshotData = Snapshot<M>;
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot<M>> {
+        self.0.compaction.reset_counters();
         let snapshot = self.0.clone_state();
         let snapshot = snapshot.ok_or_else(|| io::Error::other("no entry has been applied"))?;
         // The library uses only the position. A clone would keep every value that is replaced meanwhile.
         let description = Snapshot { state: M::default(), ..snapshot.clone() };
         self.0.snapshots.save(snapshot).await?;
+        self.0.compaction.built_index.set(description.position.index);
         Ok(to_raft_snapshot(description))
     }
 }

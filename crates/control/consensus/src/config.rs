@@ -47,9 +47,9 @@ pub struct Tuning {
     /// Limit of concurrent proposals, and separately of concurrent read barriers and leadership
     /// confirmations.
     pub max_pending_operations: usize,
-    /// Minimum number of log entries between snapshots. A large state takes a multiple of it.
+    /// Number of usual log entries between snapshots. A large state takes more, and large commands take fewer.
     pub snapshot_threshold: u64,
-    /// Number of log entries kept below a snapshot, for followers that lag.
+    /// Number of usual log entries kept below a snapshot, for followers that lag.
     pub retained_entry_count: u64,
     /// Length at which a log segment is closed.
     pub segment_bytes: u64,

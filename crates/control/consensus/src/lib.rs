@@ -7,6 +7,7 @@
 mod appends;
 mod applier;
 mod bulk_timeout;
+mod compaction;
 mod config;
 mod error;
 mod executor;

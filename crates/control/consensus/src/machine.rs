@@ -29,6 +29,11 @@ pub trait StateMachine:
         command: Self::Command,
     ) -> (Self::Output, Self::Effect);
 
+    /// Returns the number of records that the command with `effect` has changed, as a measure of its work.
+    fn count_changes(_effect: &Self::Effect) -> usize {
+        1
+    }
+
     /// Returns the amount by which every [`LogIndex`] in this crate's interface exceeds the index of its
     /// Raft entry. A command may raise it, so that a state from another log keeps rising indexes.
     fn get_index_offset(&self) -> u64 {

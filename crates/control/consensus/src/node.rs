@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use crate::applier::{AppliedState, Applier};
 use crate::bulk_timeout::BulkTimeout;
+use crate::compaction::Compaction;
 use crate::executor::Watched;
 use crate::log::Log;
 use crate::messages::Envelope;
@@ -51,6 +52,7 @@ pub(crate) struct Node<M: StateMachine> {
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) log: Arc<Log>,
     pub(crate) snapshots: SnapshotStore,
+    pub(crate) compaction: Compaction,
     pub(crate) state: StateLock<AppliedState<M>>,
     /// Follows `state`, after `on_apply` has been called.
     pub(crate) applied_position: Watched<Option<Position>>,

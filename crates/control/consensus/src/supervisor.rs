@@ -84,6 +84,7 @@ pub(crate) async fn start_node<M: StateMachine>(
         slowdown,
         log,
         snapshots,
+        compaction: Default::default(),
         applied_position: Watched::new(state.position),
         state: StateLock::new(state),
         on_apply,
@@ -186,6 +187,7 @@ async fn supervise<M: StateMachine>(
             futures::join!(
                 finish_recovery(&node, &raft),
                 node.serve_reads(),
+                node.compact_log(&raft),
                 node.replace_exited_leaders(),
                 node.forward_submissions(submissions)
             );

@@ -38,6 +38,10 @@ impl<const IS_LIVE: bool> StateMachine for ReplicatedState<IS_LIVE> {
         self.0.apply(term, index, command)
     }
 
+    fn count_changes(effect: &Effect) -> usize {
+        effect.sessions.len()
+    }
+
     fn get_index_offset(&self) -> u64 {
         self.0.get_index_offset()
     }

@@ -14,6 +14,8 @@ use crate::region::Region;
 use crate::snapshots::convert_generation;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
+/// A merged page ends with the item with which its network policies reach this length.
+const MAX_PAGE_POLICY_BYTES: usize = 8 << 20;
 
 /// Returns the first items of `pages`, each of which has one cell's first items after the same cursor. Sessions
 /// stay JSON, so that they keep the fields of a later release.
@@ -29,16 +31,25 @@ fn merge_pages(
     let limit =
         pairs.iter().filter(|(name, _)| name == "limit").find_map(|(_, value)| value.parse().ok());
     let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
-    let (mut items, mut has_more) = (Vec::new(), false);
+    // A page can end before `limit`, and its cell can then have items that precede the rest of another page.
+    let last_key =
+        pages.iter().filter_map(|page| page["next_cursor"].as_str()).min().map(str::to_owned);
+    let mut items = Vec::new();
     for mut page in pages {
-        has_more |= !page["next_cursor"].is_null();
         if let Some(Value::Array(page_items)) = page.get_mut(list_field) {
             items.append(page_items);
         }
     }
     items.sort_by(|left, right| left[key_field].as_str().cmp(&right[key_field].as_str()));
-    has_more |= items.len() > limit;
-    items.truncate(limit);
+    let mut policy_bytes = 0;
+    let is_in_page = |item: &&Value| {
+        let has_space = policy_bytes < MAX_PAGE_POLICY_BYTES;
+        policy_bytes += item["network"].to_string().len();
+        has_space && last_key.as_deref().is_none_or(|key| item[key_field].as_str() <= Some(key))
+    };
+    let length = items.iter().take(limit).take_while(is_in_page).count();
+    let has_more = last_key.is_some() || length < items.len();
+    items.truncate(length);
     let next_cursor = items.last().filter(|_| has_more).map(|last| last[key_field].clone());
     Json(json!({ list_field: items, "next_cursor": next_cursor }))
 }

@@ -198,6 +198,15 @@ impl NetworkPolicy {
         allow_out: DestinationList(Vec::new()),
         deny_out: DestinationList(Vec::new()),
     };
+
+    /// Returns about the length of its encoding, or more for addresses.
+    pub fn count_bytes(&self) -> usize {
+        let count_bytes = |destination: &Destination| match destination {
+            Destination::Domain(name) | Destination::Subdomains(name) => name.0.len() + 5,
+            Destination::Address(_) | Destination::Range(_) => size_of::<Destination>(),
+        };
+        self.allow_out.0.iter().chain(&self.deny_out.0).map(count_bytes).sum()
+    }
 }
 
 impl Default for NetworkPolicy {

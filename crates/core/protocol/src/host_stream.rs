@@ -28,6 +28,7 @@ pub struct HostStream;
 
 impl StreamProtocol for HostStream {
     const PATH: &'static str = "/node/v5/stream";
+    const MAX_SERVER_MESSAGE_BYTES: usize = crate::rpc::MAX_ASSIGNMENT_MESSAGE_BYTES;
     type ClientMessage = HostMessage;
     type ServerMessage = ReplicaMessage;
 }

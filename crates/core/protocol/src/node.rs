@@ -129,6 +129,7 @@ pub enum RegisterReply {
 
 impl Rpc for Register {
     const PATH: &'static str = "/node/v5/register";
+    const MAX_REPLY_BYTES: usize = crate::rpc::MAX_ASSIGNMENT_MESSAGE_BYTES;
     type Reply = RegisterReply;
 }
 

@@ -18,6 +18,9 @@ use crate::{ApiError, ErrorCode, TokenSet};
 
 /// Maximum length of a message.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// Likewise for one from a replica that can have all assignments of a host, which applies them at once. One has at
+/// most 140 KB, nearly all of it its network policy, so this fits 7,500 such VMs.
+pub const MAX_ASSIGNMENT_MESSAGE_BYTES: usize = 1 << 30;
 
 /// Ends the error for an unknown [`Rpc::PATH`].
 pub(crate) const RELEASE_MISMATCH_HINT: &str = "; one of the two nodes runs another release";
@@ -27,6 +30,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync {
     /// The request's path, such as `/node/v5/register`. A request and its reply gain numbered
     /// fields under the same path (R28).
     const PATH: &'static str;
+    /// Maximum length of the reply.
+    const MAX_REPLY_BYTES: usize = MAX_MESSAGE_BYTES;
     /// The reply to the request.
     type Reply: Serialize + DeserializeOwned + Send;
 }
@@ -69,7 +74,7 @@ impl RpcClient {
         timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
         let request = self.create_request(base_url, M::PATH, encode_message(message).into())?;
-        self.send_request(request, timeout).await
+        self.send_request::<M>(request, timeout).await
     }
 
     /// Like [`Self::call`], but closes the connection afterwards. One that periodic calls kept open
@@ -82,15 +87,15 @@ impl RpcClient {
     ) -> Result<M::Reply, RpcError> {
         let mut request = self.create_request(base_url, M::PATH, encode_message(message).into())?;
         request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        self.send_request(request, timeout).await
+        self.send_request::<M>(request, timeout).await
     }
 
-    async fn send_request<T: DeserializeOwned>(
+    async fn send_request<M: Rpc>(
         &self,
         request: Request,
         timeout: Duration,
-    ) -> Result<T, RpcError> {
-        let exchange = async { Ok(decode_reply(self.runtime.send(request).await?).await?) };
+    ) -> Result<M::Reply, RpcError> {
+        let exchange = async { Ok(decode_reply::<M>(self.runtime.send(request).await?).await?) };
         self.runtime.timeout(timeout, exchange).await.unwrap_or(Err(RpcError::Timeout(timeout)))
     }
 
@@ -110,10 +115,11 @@ impl RpcClient {
         &self,
         base_url: &str,
     ) -> (MessageSender<P::ClientMessage>, Acceptance<P::ServerMessage>) {
-        let (sender, body) = create_sender();
+        let (sender, body) = create_sender(MAX_MESSAGE_BYTES);
         let (runtime, request) =
             (self.runtime.clone(), self.create_request(base_url, P::PATH, body));
-        let mut receiver = MessageReceiver::new(Body::empty(), &sender);
+        let mut receiver =
+            MessageReceiver::new(Body::empty(), &sender, P::MAX_SERVER_MESSAGE_BYTES);
         let acceptance = async move {
             let mut request = request?;
             let content_type = HeaderValue::from_static(MESSAGE_STREAM_CONTENT_TYPE);
@@ -141,8 +147,8 @@ impl RpcClient {
     }
 }
 
-async fn decode_reply<T: DeserializeOwned>(response: Response) -> Result<T, ApiError> {
-    let body = read_body(check_status(response).await?, MAX_MESSAGE_BYTES).await?;
+async fn decode_reply<M: Rpc>(response: Response) -> Result<M::Reply, ApiError> {
+    let body = read_body(check_status(response).await?, M::MAX_REPLY_BYTES).await?;
     decode_message(&body).map_err(|error| ErrorCode::Unavailable.with_message(error))
 }
 

@@ -32,6 +32,8 @@ pub const MAX_QUEUED_BYTES: usize = 256 << 10;
 pub trait StreamProtocol {
     /// The path of the request that opens it. The version covers the encoding of all messages.
     const PATH: &'static str;
+    /// Maximum length of a [`Self::ServerMessage`].
+    const MAX_SERVER_MESSAGE_BYTES: usize = MAX_MESSAGE_BYTES;
     /// A message from the node that opened the stream.
     type ClientMessage: Serialize + DeserializeOwned + Send + 'static;
     /// A message from the node that accepted it.
@@ -47,7 +49,7 @@ pub enum StreamError {
     /// The connection failed. Any suffix of the sent messages may be lost.
     #[error("the stream was interrupted: {0}")]
     Interrupted(String),
-    /// The message exceeds [`MAX_MESSAGE_BYTES`], or cannot be decoded.
+    /// The message exceeds its maximum length, or cannot be decoded.
     #[error("invalid stream message: {0}")]
     InvalidMessage(String),
     /// [`MessageSender::try_send`] found [`MAX_QUEUED_BYTES`] in the queue.
@@ -60,26 +62,27 @@ pub enum StreamError {
 pub fn accept_stream<P: StreamProtocol>(
     body: Body,
 ) -> (Response, MessageSender<P::ServerMessage>, MessageReceiver<P::ClientMessage>) {
-    let (sender, response_body) = create_sender();
-    let receiver = MessageReceiver::new(body, &sender);
+    let (sender, response_body) = create_sender(P::MAX_SERVER_MESSAGE_BYTES);
+    let receiver = MessageReceiver::new(body, &sender, MAX_MESSAGE_BYTES);
     let headers = [(header::CONTENT_TYPE, MESSAGE_STREAM_CONTENT_TYPE)];
     ((headers, response_body).into_response(), sender, receiver)
 }
 
 /// Returns a sender, and the HTTP body that carries its messages.
-pub(crate) fn create_sender<T>() -> (MessageSender<T>, Body) {
-    let queue = Arc::new(SendQueue::default());
+pub(crate) fn create_sender<T>(max_message_bytes: usize) -> (MessageSender<T>, Body) {
+    let queue = Arc::new(SendQueue { max_message_bytes, ..SendQueue::default() });
     let body = Body::new(QueueBody(queue.clone()));
     (MessageSender { queue: Arc::new(CloseOnDrop(queue)), message_type: PhantomData }, body)
 }
 
-fn create_codec() -> LengthDelimitedCodec {
-    LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_codec()
+fn create_codec(max_message_bytes: usize) -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder().max_frame_length(max_message_bytes).new_codec()
 }
 
 /// The encoded messages that the connection has not taken yet.
 #[derive(Default)]
 struct SendQueue {
+    max_message_bytes: usize,
     state: Mutex<QueueState>,
     /// Signals that the queue was emptied or closed.
     space_signal: Notify,
@@ -101,7 +104,7 @@ impl SendQueue {
         if state.buffer.len() >= MAX_QUEUED_BYTES {
             return Err(StreamError::Full);
         }
-        let result = create_codec().encode(message, &mut state.buffer);
+        let result = create_codec(self.max_message_bytes).encode(message, &mut state.buffer);
         let waker = state.body_waker.take();
         drop(state);
         waker.into_iter().for_each(Waker::wake);
@@ -209,11 +212,11 @@ pub struct MessageReceiver<T> {
 }
 
 impl<T: DeserializeOwned> MessageReceiver<T> {
-    pub(crate) fn new<S>(body: Body, sender: &MessageSender<S>) -> Self {
+    pub(crate) fn new<S>(body: Body, sender: &MessageSender<S>, max_message_bytes: usize) -> Self {
         Self {
             body,
             buffer: BytesMut::new(),
-            codec: create_codec(),
+            codec: create_codec(max_message_bytes),
             _send_queue: CloseOnDrop(sender.queue.0.clone()),
             message_type: PhantomData,
         }

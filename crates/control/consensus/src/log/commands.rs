@@ -1,6 +1,6 @@
 //! Reading committed commands from the log, for an archive.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use bytes::Bytes;
 use sandplane_lifecycle::{LogIndex, Term};
@@ -56,6 +56,21 @@ impl Log {
             }
         }
         Some(commands)
+    }
+
+    /// Returns the highest index in `range` from which its commands exceed `max_bytes`.
+    pub(crate) fn find_excess_index(
+        &self,
+        range: RangeInclusive<u64>,
+        max_bytes: u64,
+    ) -> Option<u64> {
+        let mut length = 0;
+        self.contents.lock().entries.range(range).rev().find_map(|(&index, (_, operation))| {
+            if let Some(Operation::Apply { command, .. }) = operation {
+                length += command.len() as u64;
+            }
+            (length > max_bytes).then_some(index)
+        })
     }
 
     pub(crate) fn find_last_command_id(

@@ -35,6 +35,7 @@ const MAX_OPEN_BATCH_ITEMS: usize = 256;
 /// Limit on the items of all batch requests that are being committed. It is too low for a
 /// [backlog](crate::backlog), so batches slow down instead of causing refusals.
 const MAX_COMMITTING_BATCH_ITEMS: usize = 64;
+const MAX_CONCURRENT_SCANS: usize = 1;
 const ITEM_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 tokio::task_local! {
@@ -63,6 +64,8 @@ pub(crate) struct Admission {
     pub(super) batch_requests: RequestClass,
     pub(super) max_open_batch_items: usize,
     item_permits: Arc<Semaphore>,
+    /// For the lists that can scan all sessions.
+    pub(super) scan_permits: Arc<Semaphore>,
     /// Reads for keys that the replica does not know. Anybody can cause them.
     pub(super) key_lookups: RequestClass,
     batch_refusal_count: Counter,
@@ -94,6 +97,7 @@ impl Admission {
             batch_requests: create_class("batch_request", compute_share(64), "batch requests"),
             max_open_batch_items: compute_share(4).clamp(1, MAX_OPEN_BATCH_ITEMS),
             item_permits: Arc::new(Semaphore::new(MAX_COMMITTING_BATCH_ITEMS)),
+            scan_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SCANS)),
             key_lookups: create_class("key", compute_share(8), "lookups of unknown keys"),
             batch_refusal_count: get_counter("batch"),
             waiters: Waiters::new(config.max_requests, get_counter("waiting")),

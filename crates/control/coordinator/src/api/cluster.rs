@@ -27,6 +27,8 @@ use crate::node::Node;
 /// Limits the lookup of a new template's manifest. It sends up to five sequential requests, and a retry
 /// repeats all of them, so a store that needs longer than this registers no template.
 const TEMPLATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(150);
+/// Enough to replace each of a template's 1,000 tags by another.
+const MAX_TAGS_PER_REQUEST: usize = 2000;
 
 /// List the builds of the public templates and of the caller's own.
 #[utoipa::path(
@@ -57,6 +59,15 @@ fn to_template_list(state: &ClusterState) -> api::TemplateList {
     api::TemplateList { templates, generation: state.get_tag_generation() }
 }
 
+fn check_tag_count(count: usize) -> Result<(), ApiError> {
+    if count <= MAX_TAGS_PER_REQUEST {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidRequest.with_message(format_args!(
+        "tags has {count} entries, and the limit is {MAX_TAGS_PER_REQUEST}"
+    )))
+}
+
 /// Move or remove tags of a template. A template without tags is deleted, and its sessions stay.
 #[utoipa::path(
     post, path = "/v1/templates/{name}/tags", params(("name" = String, Path)), request_body = api::UpdateTags,
@@ -67,6 +78,7 @@ pub(super) async fn update_tags(
     Checked(Path(name)): Checked<Path<TemplateName>>,
     JsonBody(request): JsonBody<api::UpdateTags>,
 ) -> Result<Json<api::TemplateList>, ApiError> {
+    check_tag_count(request.tags.len())?;
     let check_owner = |state: &ClusterState| {
         let has_build = |name| state.templates().any(|build| build.get_upload().0 == name);
         if !has_build(&name) && has_build(&name.to_unqualified()) {
@@ -95,6 +107,7 @@ pub(super) async fn add_template(
     State(node): State<Arc<Node>>,
     JsonBody(request): JsonBody<api::Template>,
 ) -> Result<(StatusCode, Json<api::Template>), ApiError> {
+    check_tag_count(request.tags.len())?;
     let name = qualify_name(&request.name)?;
     let snapshot = api::Template { name: name.clone(), ..request.clone() }.to_snapshot();
     let template = Template {

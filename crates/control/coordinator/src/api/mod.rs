@@ -15,6 +15,7 @@ mod forks;
 mod guest_proxy;
 mod hosts;
 mod inspection;
+mod listing;
 mod migration;
 mod network;
 pub(crate) mod problems;
@@ -54,7 +55,7 @@ use crate::node::Node;
     info(title = "Sandplane", description = "Long-lived sandboxes that are evicted when idle and resume on any host."),
     security(("api_token" = [])),
     paths(
-        sessions::create_session, sessions::list_sessions, sessions::get_session,
+        sessions::create_session, listing::list_sessions, sessions::get_session,
         sessions::delete_session, resume::resume_session, sessions::evict_session,
         sessions::checkpoint_session, sessions::set_idle_timeout, sessions::set_max_unsaved_age,
         network::set_network_policy, sessions::set_expiry,
@@ -96,7 +97,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route(DeleteItem::PATH, post(batch::delete_sessions))
         .route_layer(admit(Role::Client, &admission.batch_requests));
     let client_routes = Router::new()
-        .route("/v1/sessions", post(sessions::create_session).get(sessions::list_sessions))
+        .route("/v1/sessions", post(sessions::create_session).get(listing::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))
         .route("/v1/sessions/{id}/history", get(inspection::get_session_history))
         .route("/v1/cell/sessions/{id}", get(cells::locate_session))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, State};
 use http::StatusCode;
 use sandplane_lifecycle::{
     DeadReason, Generation, NewSession, Outcome, Refusal, Session, SessionCommand, SessionId,
@@ -15,7 +15,6 @@ use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
 use sandplane_testpoint::is_bug_planted;
-use serde::de::DeserializeOwned;
 
 use super::admission::{begin_wait, check_priority_class, reserve_wait};
 use super::capacity::propose_vm_start;
@@ -23,7 +22,7 @@ use super::checkpoint::wait_for_checkpoint;
 use super::commit;
 use super::conversions::{describe_session, is_idle_before_archive, read_session, to_api_error};
 use super::resume::wait_for_binding;
-use super::scope::{get_key, get_tenant, qualify_name};
+use super::scope::{get_key, qualify_name};
 use super::settings::commit_setting;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
@@ -36,8 +35,6 @@ use crate::tombstones::{has_tombstone, write_tombstone_for_reply};
 
 const MAX_METADATA_BYTES: usize = SessionSpec::MAX_METADATA_BYTES;
 const MAX_LOOKUP_COUNT: usize = 3;
-const DEFAULT_PAGE_SIZE: u32 = 100;
-const MAX_PAGE_SIZE: u32 = 1000;
 
 /// Create a session and start its VM.
 #[utoipa::path(
@@ -211,55 +208,6 @@ pub(super) async fn get_session(
         state = node.read(Clone::clone);
     }
     read_session(&node, &state, &id).map(Json)
-}
-
-/// List sessions in ascending order of id.
-#[utoipa::path(
-    get, path = "/v1/sessions", params(api::ListSessions),
-    responses((status = 200, description = "One page", body = api::SessionList), (status = "default", description = "Error", body = ApiError))
-)]
-pub(super) async fn list_sessions(
-    State(node): State<Arc<Node>>,
-    RawQuery(query): RawQuery,
-) -> Result<Json<api::SessionList>, ApiError> {
-    let query: api::ListSessions = parse_list_query(&query.unwrap_or_default())?;
-    let limit = resolve_page_size(query.limit)?;
-    let state = read_recovered_state(&node).await?;
-    let (host, cursor) =
-        (query.host.as_ref(), query.cursor.as_ref().map(qualify_name).transpose()?);
-    // No reply has reported the fork of such a child yet (R29).
-    let is_unarchived_fork = |session: &Session| {
-        session.is_new_fork()
-            && is_idle_before_archive(session)
-            && !is_bug_planted("r29_unarchived_fork_fails_list")
-    };
-    let matches = state.list_tenant_sessions(get_tenant(), query.state, host, cursor);
-    let mut matches = matches.filter(|session| !is_unarchived_fork(session));
-    let sessions: Vec<_> = matches
-        .by_ref()
-        .take(limit)
-        .map(|session| describe_session(&node, &state, &session))
-        .collect::<Result<_, _>>()?;
-    let next_cursor = matches.next().and(sessions.last()).map(|session| session.id.clone());
-    Ok(Json(api::SessionList { sessions, next_cursor }))
-}
-
-pub(super) fn resolve_page_size(limit: Option<u32>) -> Result<usize, ApiError> {
-    let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-        return Err(ErrorCode::InvalidRequest.with_message(format_args!(
-            "limit is {limit}, but must be between 1 and {MAX_PAGE_SIZE}"
-        )));
-    }
-    Ok(limit as usize)
-}
-
-/// Parses the query of a listing, in which an empty value is the same as an absent one.
-pub(super) fn parse_list_query<T: DeserializeOwned>(query: &str) -> Result<T, ApiError> {
-    let pairs: Vec<_> = query.split('&').filter(|pair| !pair.ends_with('=')).collect();
-    serde_urlencoded::from_str(&pairs.join("&")).map_err(|error| {
-        ErrorCode::InvalidRequest.with_message(format_args!("invalid query {query:?}: {error}"))
-    })
 }
 
 /// Start a forced eviction. The session becomes idle once it is saved.

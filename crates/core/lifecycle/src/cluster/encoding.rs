@@ -14,7 +14,8 @@ use serde::de::{self, DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::placement::AvailableHosts;
-use super::session::records::StoredRecord;
+use super::session::records::{RecordEncoder, StoredRecord};
+use super::session::shared_policies::PolicyDecoder;
 use super::session::tombstones::Removals;
 use super::{
     ClusterState, Host, RecoveryPhase, RulesVersion, Session, Template, TemplateDamage, archive,
@@ -79,9 +80,10 @@ impl ClusterState {
         group_length: usize,
     ) -> (impl Serialize + Send, impl Iterator<Item = Vec<impl Serialize + Send>> + Send) {
         let header = (FORMAT_VERSION, self.to_header(), self.sessions.len());
-        let mut cursor = None;
+        let (mut cursor, mut encoder) = (None, RecordEncoder::new(self.has_version6_rules()));
         let groups = std::iter::from_fn(move || {
-            let records = self.sessions.list_stored_after(cursor.clone()).take(group_length);
+            let records =
+                self.sessions.list_stored_after(cursor.clone(), &mut encoder).take(group_length);
             let (ids, group): (Vec<_>, Vec<_>) = records.unzip();
             cursor = Some(SessionId::clone(ids.last()?));
             Some(group)
@@ -221,12 +223,9 @@ impl ClusterState {
 
 impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (
-            FORMAT_VERSION,
-            self.to_header(),
-            self.sessions.list_stored_after(None).map(|(_, record)| record).collect::<Vec<_>>(),
-        )
-            .serialize(serializer)
+        let mut encoder = RecordEncoder::new(self.has_version6_rules());
+        let records = self.sessions.list_stored_after(None, &mut encoder).map(|(_, record)| record);
+        (FORMAT_VERSION, self.to_header(), Vec::from_iter(records)).serialize(serializer)
     }
 }
 
@@ -285,11 +284,16 @@ impl<'de, Record: Deserialize<'de> + Into<StoredRecord>> Visitor<'de>
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sessions: A) -> Result<(), A::Error> {
-        let state = self.0;
+        let (state, mut policies) = (self.0, PolicyDecoder::default());
         while let Some(record) = sessions.next_element::<Record>()? {
             match record.into() {
                 StoredRecord::Decoded(session) => {
                     state.insert_decoded_session(Arc::unwrap_or_clone(session))
+                }
+                StoredRecord::SharingPolicies(session, indexes) => {
+                    let mut session = Arc::unwrap_or_clone(session);
+                    policies.restore_policies(&mut session, indexes).map_err(de::Error::custom)?;
+                    state.insert_decoded_session(session)
                 }
                 StoredRecord::Unindexed(id, spec, bytes) if !bytes.is_unindexed() => {
                     state.insert_decoded_session(bytes.decode_session(&id, spec))

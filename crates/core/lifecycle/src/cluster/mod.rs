@@ -143,8 +143,9 @@ impl ClusterState {
                 let ids = self.get_host(host).map(|host| host.list_session_ids(cursor));
                 Box::new(ids.into_iter().flatten().filter_map(|id| self.get_record(&id)))
             }
-            (None, None | Some(SessionState::Idle)) => {
-                Box::new(self.sessions.list_after(cursor.cloned()))
+            (None, None) => Box::new(self.sessions.list_after(cursor.cloned())),
+            (None, Some(SessionState::Idle)) => {
+                Box::new(self.sessions.list_idle_after(cursor.cloned()))
             }
             (None, Some(state)) => {
                 let ids = self.sessions_by_state[state as usize].range(range);

@@ -176,7 +176,7 @@ impl Transaction<'_> {
             child.idle_timeout = idle_timeout.or(parent.idle_timeout);
             child.extension_mut().max_unsaved_age = parent.max_unsaved_age();
             child.set_rollback_policy(parent.rollback_policy());
-            child.set_initial_policy(parent.network().get_policy().clone());
+            child.share_initial_policy(parent.network());
             child.set_priority(priority.unwrap_or(parent.get_priority()));
             self.store_session(child);
         }

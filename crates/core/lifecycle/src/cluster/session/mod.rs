@@ -27,6 +27,7 @@ pub(crate) mod resume_plan;
 pub(crate) mod resume_stage;
 pub(crate) mod retention;
 pub(crate) mod rollback_policy;
+pub(crate) mod shared_policies;
 pub(crate) mod shared_specs;
 mod timeout;
 pub(crate) mod tombstones;

@@ -13,7 +13,7 @@ use crate::{Generation, HostId, NetworkPolicy, Refusal, Session, SessionId, VmId
 pub struct SessionNetwork {
     /// `None` for the default policy.
     #[tag(1)]
-    policy: Option<Arc<NetworkPolicy>>,
+    pub(super) policy: Option<Arc<NetworkPolicy>>,
     /// It is 0 while every VM of the session has been created with this policy.
     #[tag(2)]
     pub generation: Generation,
@@ -51,11 +51,16 @@ impl Session {
 
     /// Sets the policy of a create. After a failed create, this voids the duplicates of its updates.
     pub(crate) fn set_initial_policy(&mut self, policy: NetworkPolicy) {
+        self.share_initial_policy(&SessionNetwork::new(policy, Generation(0)));
+    }
+
+    /// Like [`Self::set_initial_policy`], with the allocation of `source`.
+    pub(crate) fn share_initial_policy(&mut self, source: &SessionNetwork) {
         let generation = match self.network().generation {
             Generation(0) => Generation(0),
             generation => generation.next(),
         };
-        let network = SessionNetwork::new(policy, generation);
+        let network = SessionNetwork { policy: source.policy.clone(), generation };
         if *self.network() != network {
             self.extension_mut().network = network;
         }

@@ -13,13 +13,22 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::ActivatedVm;
 use super::fields::SessionExtension;
+use super::shared_policies::{PolicyEncoder, PolicyIndexes};
 use crate::{
     Attempt, Epoch, HostId, Integrity, LogIndex, ManifestDigest, SavedSnapshot, Session, SessionId,
-    SessionSpec, SnapshotId, SnapshotOrigin, SnapshotRef, StartFailure,
+    SessionSpec, SessionState, SnapshotId, SnapshotOrigin, SnapshotRef, StartFailure,
 };
 
 /// Holds the encoding of a typical record without growing.
 const ENCODING_CAPACITY: usize = 256;
+
+// The values of the first byte of `EncodedBytes`.
+const NOT_IDLE: u8 = 0;
+/// An idle session that is in no index.
+const UNINDEXED: u8 = 1;
+/// Likewise, with another session's snapshot. An image has it only from rules version 6 on.
+const UNINDEXED_CHILD: u8 = 2;
+const INDEXED_IDLE: u8 = 3;
 
 /// Every session's record, in ascending order of id. A clone takes constant time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,9 +48,40 @@ pub(crate) enum StoredRecord {
     /// A session that is in no index. Its bytes are copied to and from the snapshot.
     #[tag(2)]
     Unindexed(SessionId, Arc<SessionSpec>, EncodedBytes),
+    /// A session with a large network policy, from rules version 6 on.
+    #[tag(3)]
+    SharingPolicies(Arc<Session>, PolicyIndexes),
 }
 
-/// The encoding of whether the session is in no index, and then that of [`EncodedFields`].
+/// Converts the records of one image, in their order.
+pub(crate) struct RecordEncoder {
+    has_version6_rules: bool,
+    policies: PolicyEncoder,
+}
+
+impl RecordEncoder {
+    pub(crate) fn new(has_version6_rules: bool) -> Self {
+        Self { has_version6_rules, policies: PolicyEncoder::default() }
+    }
+
+    fn encode_record(&mut self, id: &SessionId, record: &Record) -> StoredRecord {
+        match record {
+            Record::Encoded(spec, bytes)
+                if bytes.0[0] == UNINDEXED || (self.has_version6_rules && bytes.is_unindexed()) =>
+            {
+                StoredRecord::Unindexed(id.clone(), spec.clone(), bytes.clone())
+            }
+            Record::Decoded(session) if self.has_version6_rules && session.has_large_policy() => {
+                let mut session = Session::clone(session);
+                let indexes = self.policies.remove_known_policies(&mut session);
+                StoredRecord::SharingPolicies(Arc::new(session), indexes)
+            }
+            _ => StoredRecord::Decoded(record.decode(id)),
+        }
+    }
+}
+
+/// One byte such as [`UNINDEXED`], and then the encoding of [`EncodedFields`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct EncodedBytes(Arc<[u8]>);
 
@@ -54,10 +94,10 @@ impl Serialize for EncodedBytes {
 impl<'de> Deserialize<'de> for EncodedBytes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
-        let (_, fields) = decode::<(bool, EncodedFields)>(bytes).map_err(de::Error::custom)?;
+        let (_, fields) = decode::<(u8, EncodedFields)>(bytes).map_err(de::Error::custom)?;
         // Release 0cb8704b took an idle session with an expiry for unindexed.
         if fields.extension.is_some_and(|extension| extension.expiry.has_policy()) {
-            return Ok(Self([&[0], &bytes[1..]].concat().into()));
+            return Ok(Self([&[INDEXED_IDLE], &bytes[1..]].concat().into()));
         }
         Ok(Self(bytes.into()))
     }
@@ -65,7 +105,7 @@ impl<'de> Deserialize<'de> for EncodedBytes {
 
 impl EncodedBytes {
     pub(crate) fn is_unindexed(&self) -> bool {
-        self.0.first() == Some(&1)
+        matches!(self.0[0], UNINDEXED | UNINDEXED_CHILD)
     }
 
     pub(crate) fn decode_session(self, id: &SessionId, spec: Arc<SessionSpec>) -> Session {
@@ -108,7 +148,7 @@ struct EncodedFields {
     extension: Option<Arc<SessionExtension>>,
 }
 
-/// A session's own [`SavedSnapshot`], whose origin follows from its id.
+/// A [`SavedSnapshot`].
 #[derive(PartialEq, Numbered)]
 struct EncodedSnapshot {
     #[tag(1, required)]
@@ -121,6 +161,9 @@ struct EncodedSnapshot {
     covered_index: LogIndex,
     #[tag(5)]
     integrity: Integrity,
+    /// `None` for the session's own snapshot with `id`.
+    #[tag(6)]
+    origin: Option<SnapshotOrigin>,
 }
 
 impl Record {
@@ -130,13 +173,17 @@ impl Record {
             Some(_) => session.is_binding_confirmed(),
             None => session.starting.is_none(),
         };
-        if !is_settled
-            || !session.retired.is_empty()
-            || session.saved().is_some_and(|it| it.snapshot.origin != get_own_origin(it.id))
-        {
+        if !is_settled || !session.retired.is_empty() || session.has_large_policy() {
             return Self::Decoded(Arc::new(session));
         }
-        let is_unindexed = session.is_unindexed();
+        let saved = session.saved().filter(|it| it.snapshot.origin != get_own_origin(it.id));
+        let origin = saved.map(|saved| saved.snapshot.origin.clone());
+        let kind = match session.is_unindexed() {
+            true if origin.is_some() => UNINDEXED_CHILD,
+            true => UNINDEXED,
+            false if session.state() == SessionState::Idle => INDEXED_IDLE,
+            false => NOT_IDLE,
+        };
         let fields = EncodedFields {
             epoch: session.epoch,
             attempt: session.attempt,
@@ -145,7 +192,7 @@ impl Record {
                 let SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity } =
                     Arc::unwrap_or_clone(saved);
                 let manifest = snapshot.manifest;
-                EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity }
+                EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity, origin }
             }),
             last_host: session.last_host,
             was_activated: session.was_activated,
@@ -160,17 +207,15 @@ impl Record {
             extension: session.extension,
         };
         let mut bytes = Vec::with_capacity(ENCODING_CAPACITY);
-        postcard::to_extend(&(is_unindexed, fields), &mut bytes)
+        postcard::to_extend(&(kind, fields), &mut bytes)
             .expect("the fields have infallible serializers");
         Self::Encoded(session.spec, EncodedBytes(bytes.into()))
     }
 
-    fn to_stored(&self, id: &SessionId) -> StoredRecord {
+    fn is_idle(&self) -> bool {
         match self {
-            Self::Encoded(spec, bytes) if bytes.is_unindexed() => {
-                StoredRecord::Unindexed(id.clone(), spec.clone(), bytes.clone())
-            }
-            _ => StoredRecord::Decoded(self.decode(id)),
+            Self::Decoded(session) => session.state() == SessionState::Idle,
+            Self::Encoded(_, bytes) => bytes.0[0] != NOT_IDLE,
         }
     }
 
@@ -179,11 +224,12 @@ impl Record {
             Self::Decoded(session) => return session.clone(),
             Self::Encoded(spec, bytes) => (spec, bytes),
         };
-        let (_, fields): (bool, EncodedFields) =
+        let (_, fields): (u8, EncodedFields) =
             decode(&bytes.0).expect("the bytes were encoded or checked by this process");
         let saved = fields.saved.map(|saved| {
-            let origin = SnapshotOrigin::Session { session: id.clone(), id: saved.id };
-            let EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity } = saved;
+            let origin = (saved.origin)
+                .unwrap_or_else(|| SnapshotOrigin::Session { session: id.clone(), id: saved.id });
+            let EncodedSnapshot { id, manifest, unix_millis, covered_index, integrity, .. } = saved;
             let snapshot = SnapshotRef { origin, manifest };
             Arc::new(SavedSnapshot { id, snapshot, unix_millis, covered_index, integrity })
         });
@@ -245,13 +291,20 @@ impl SessionRecords {
         self.0.keys()
     }
 
+    fn iterate_after(
+        &self,
+        cursor: Option<SessionId>,
+    ) -> impl Iterator<Item = (&SessionId, &Record)> {
+        self.0.range((cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+    }
+
     /// Like [`Self::list_after`], in the stored form.
     pub(crate) fn list_stored_after(
         &self,
         cursor: Option<SessionId>,
+        encoder: &mut RecordEncoder,
     ) -> impl Iterator<Item = (&SessionId, StoredRecord)> {
-        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        self.0.range((start, Bound::Unbounded)).map(|(id, record)| (id, record.to_stored(id)))
+        self.iterate_after(cursor).map(|(id, record)| (id, encoder.encode_record(id, record)))
     }
 
     /// Returns the records after `cursor`, or all.
@@ -259,8 +312,16 @@ impl SessionRecords {
         &self,
         cursor: Option<SessionId>,
     ) -> impl Iterator<Item = Arc<Session>> + use<'_> {
-        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        self.0.range((start, Bound::Unbounded)).map(|(id, record)| record.decode(id))
+        self.iterate_after(cursor).map(|(id, record)| record.decode(id))
+    }
+
+    /// Like [`Self::list_after`], for the idle ones. It decodes no other.
+    pub(crate) fn list_idle_after(
+        &self,
+        cursor: Option<SessionId>,
+    ) -> impl Iterator<Item = Arc<Session>> + use<'_> {
+        let records = self.iterate_after(cursor).filter(|(_, record)| record.is_idle());
+        records.map(|(id, record)| record.decode(id))
     }
 }
 
@@ -295,7 +356,7 @@ mod tests {
         let Record::Encoded(_, bytes) = &mut earlier_state.sessions.0[&id] else {
             panic!("an idle session is encoded");
         };
-        Arc::make_mut(&mut bytes.0)[0] = 1;
+        Arc::make_mut(&mut bytes.0)[0] = UNINDEXED;
         let loaded_state: ClusterState =
             decode(&postcard::to_vec(&earlier_state).unwrap()).unwrap();
         assert!(loaded_state.get_next_expiry_time().is_some());

@@ -18,7 +18,7 @@ pub(crate) struct InitialSettings {
     #[tag(2)]
     rollback_policy: RollbackPolicy,
     #[tag(3)]
-    network: SessionNetwork,
+    pub(super) network: SessionNetwork,
 }
 
 impl Session {
