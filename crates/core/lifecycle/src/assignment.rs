@@ -231,6 +231,9 @@ pub struct AssignmentUpdate {
     /// It counts even if the update is outdated or empty.
     #[tag(5, hint)]
     pub rules_number: u32,
+    /// The API keys whose binding tokens have become invalid, by [`crate::KeyHash::to_key_id`].
+    #[tag(6)]
+    pub revoked_key_ids: Vec<u64>,
 }
 
 impl AssignmentUpdate {

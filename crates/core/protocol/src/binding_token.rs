@@ -3,7 +3,7 @@
 //! A binding token is `<epoch>.<session tag>.<key id>.<message authentication code>`. Its key is
 //! derived from the host's token, so a host cannot issue tokens that another host accepts. The tag
 //! and the key id grant nothing: they let a host tell an outdated token from an invalid one without
-//! any state.
+//! any state. The token of an API key ends with `.<id of that key>`, and is void once the key is revoked.
 
 use sandplane_lifecycle::{ClusterId, Epoch, SessionId};
 
@@ -11,6 +11,15 @@ use crate::{ApiError, ErrorCode, Token, TokenSet};
 
 /// Number of hexadecimal digits of a session tag and of a key id.
 const TAG_LENGTH: usize = 12;
+
+/// What a binding token states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BindingClaims {
+    /// The session's epoch.
+    pub epoch: Epoch,
+    /// The [`sandplane_lifecycle::KeyHash::to_key_id`] of the key that has received it. It needs rules version 6.
+    pub api_key_id: Option<u64>,
+}
 
 struct BindingKey {
     key: [u8; blake3::KEY_LEN],
@@ -24,9 +33,14 @@ impl BindingKey {
         Self { key, id: compute_tag(&key) }
     }
 
-    fn issue_token(&self, scope: &str, epoch: Epoch) -> Token {
-        let code = blake3::keyed_hash(&self.key, format!("{scope}/{epoch}").as_bytes());
-        let token = format!("{epoch}.{}.{}.{code}", compute_tag(scope.as_bytes()), self.id);
+    fn issue_token(
+        &self,
+        scope: &str,
+        BindingClaims { epoch, api_key_id }: BindingClaims,
+    ) -> Token {
+        let suffix = api_key_id.map(|id| format!(".{id:x}")).unwrap_or_default();
+        let code = blake3::keyed_hash(&self.key, format!("{scope}/{epoch}{suffix}").as_bytes());
+        let token = format!("{epoch}.{}.{}.{code}{suffix}", compute_tag(scope.as_bytes()), self.id);
         token.try_into().expect("digits and hexadecimal form a valid token")
     }
 }
@@ -35,24 +49,24 @@ fn compute_tag(input: &[u8]) -> String {
     blake3::hash(input).to_hex()[..TAG_LENGTH].to_owned()
 }
 
-/// Returns the token that opens `session` at `epoch` on the host that holds `host_token`.
+/// Returns the token that opens `session` with `claims` on the host that holds `host_token`.
 pub fn issue_binding_token(
     host_token: &Token,
     cluster: &ClusterId,
     session: &SessionId,
-    epoch: Epoch,
+    claims: BindingClaims,
 ) -> Token {
-    BindingKey::derive(host_token).issue_token(&format!("{cluster}/{session}"), epoch)
+    BindingKey::derive(host_token).issue_token(&format!("{cluster}/{session}"), claims)
 }
 
-/// Returns the epoch for which `presented` was issued to `session`. A token of the session that was
+/// Returns the claims with which `presented` was issued to `session`. A token of the session that was
 /// issued for another host, or with a retired key, gets `stale_epoch`.
 pub fn verify_binding_token(
     host_tokens: &TokenSet,
     cluster: &ClusterId,
     session: &SessionId,
     presented: &str,
-) -> Result<Epoch, ApiError> {
+) -> Result<BindingClaims, ApiError> {
     let create_invalid_error = || {
         ErrorCode::Unauthenticated.with_message(format_args!(
             "the bearer token is not a binding token of session {session}"
@@ -72,8 +86,10 @@ pub fn verify_binding_token(
                 "the binding token was issued for another host or with a retired key; call resume",
             )
         })?;
-    key.issue_token(&scope, epoch)
+    let api_key_id = fields.nth(1).and_then(|id| u64::from_str_radix(id, 16).ok());
+    let claims = BindingClaims { epoch, api_key_id };
+    key.issue_token(&scope, claims)
         .matches(presented)
-        .then_some(epoch)
+        .then_some(claims)
         .ok_or_else(create_invalid_error)
 }

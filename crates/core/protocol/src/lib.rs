@@ -30,7 +30,7 @@ mod token_set;
 pub mod tunnel;
 
 pub use auth::{InvalidToken, Token, get_bearer_token, require_any_token, require_token};
-pub use binding_token::{issue_binding_token, verify_binding_token};
+pub use binding_token::{BindingClaims, issue_binding_token, verify_binding_token};
 pub use error::{ApiError, ErrorCode};
 pub use host_token::{AuthenticatedHost, require_host_token};
 pub use limit::RequestLimit;

@@ -65,7 +65,14 @@ fn mutated_messages_are_decoded_in_bounded_memory() -> Result<(), InvalidName> {
         archived: Some(archived),
         commit_index: index,
     };
-    let update = AssignmentUpdate { since_index: index, index, assignments, log, rules_number: 6 };
+    let update = AssignmentUpdate {
+        since_index: index,
+        index,
+        assignments,
+        log,
+        rules_number: 6,
+        revoked_key_ids: vec![u64::MAX],
+    };
     let event = VmEvent::RestoreFailed(RestoreFailure {
         kind: RestoreFailureKind::DamagedRead,
         message: "x".into(),

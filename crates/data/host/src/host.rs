@@ -83,6 +83,8 @@ pub(crate) struct HostState {
     pub(crate) archived_index: LogIndex,
     /// The highest [`AssignmentUpdate::rules_number`] that this agent has received.
     pub(crate) rules_number: u32,
+    /// Every [`AssignmentUpdate::revoked_key_ids`] that this agent has received.
+    pub(crate) revoked_key_ids: std::collections::BTreeSet<u64>,
     /// Whether a recovery has replaced the log whose indexes the assignments name.
     pub(crate) is_log_replaced: bool,
     /// The timeline in the file `log-position`.
@@ -152,6 +154,7 @@ impl Host {
             log: LogStatus::default(),
             archived_index: LogIndex::default(),
             rules_number: 0,
+            revoked_key_ids: Default::default(),
             is_log_replaced: false,
             stored_timeline: None,
             trusted_store_id: None,
@@ -208,6 +211,10 @@ impl Host {
             return;
         }
         state.applied_index = update.index;
+        if !update.revoked_key_ids.is_empty() {
+            state.revoked_key_ids.extend(update.revoked_key_ids);
+            state.vms.values().for_each(|slot| slot.request_signal.notify_waiters());
+        }
         self.assignment_signal.notify_one();
         let now = self.runtime.now();
         for assignment in update.assignments {

@@ -20,7 +20,9 @@ use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER, STORE_SOURCE};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
-use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token, verify_binding_token};
+use sandplane_protocol::{
+    ApiError, BindingClaims, ErrorCode, get_bearer_token, verify_binding_token,
+};
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::VmError;
@@ -40,6 +42,7 @@ struct OpenRequest {
     host: Arc<Host>,
     slot: Arc<VmSlot>,
     ticket: RequestTicket,
+    api_key_id: Option<u64>,
     /// `None` for the VM of a deleted session.
     rollback_count: Option<u64>,
     _permits: [OwnedSemaphorePermit; 2],
@@ -47,8 +50,14 @@ struct OpenRequest {
 
 impl OpenRequest {
     async fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
-        let epoch =
+        let BindingClaims { epoch, api_key_id } =
             verify_binding_token(&host.config.host_tokens, &host.identity.cluster, session, token)?;
+        if is_key_revoked(&host, api_key_id) {
+            // The holder of the token may have another key, or have the token from one that does.
+            return Err(ErrorCode::StaleEpoch.with_message(
+                "the API key that received the binding token is revoked; call resume",
+            ));
+        }
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
         slot.request_limit.reclaim_permit(RECLAIM_THRESHOLD);
@@ -68,7 +77,13 @@ impl OpenRequest {
             .map(|assignment| (assignment.intent, assignment.rollback_count));
         let rollback_count =
             assignment.and_then(|(intent, count)| (intent != Intent::Retire).then_some(count));
-        Ok(Self { host, slot, ticket, rollback_count, _permits })
+        let request = Self { host, slot, ticket, api_key_id, rollback_count, _permits };
+        // A migration can have held it since the first check.
+        if is_key_revoked(&request.host, api_key_id) {
+            Err(create_abort_error())
+        } else {
+            Ok(request)
+        }
     }
 
     fn mark_stream(&mut self) {
@@ -87,6 +102,7 @@ impl OpenRequest {
 
     fn is_ticket_valid(&self) -> bool {
         self.host.with_machine(&self.slot, |machine, view| machine.may_respond(&self.ticket, view))
+            && !is_key_revoked(&self.host, self.api_key_id)
     }
 
     /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
@@ -106,6 +122,10 @@ impl OpenRequest {
             signal.await;
         }
     }
+}
+
+fn is_key_revoked(host: &Host, api_key_id: Option<u64>) -> bool {
+    api_key_id.is_some_and(|id| host.state.lock().revoked_key_ids.contains(&id))
 }
 
 /// Holds a request until its VM's migration has made `epoch` stale, or was aborted and the VM runs again.

@@ -20,6 +20,7 @@ mod pinning;
 mod read;
 mod read_back;
 mod region_records;
+mod removal_records;
 mod restore;
 mod scrub;
 mod stats;
@@ -44,6 +45,7 @@ pub use format::pack::{count_pack_pages, measure_pack_range};
 pub use read::{Peer, PeerClient};
 pub use read_back::ReadBackProgress;
 pub use region_records::RegionRecordKey;
+pub use removal_records::RemovalRecord;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
 };

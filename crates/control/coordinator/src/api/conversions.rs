@@ -4,7 +4,7 @@ use sandplane_lifecycle::{
     ClusterState, Host, LeaseState, Refusal, Session, SessionId, SessionState,
 };
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
-use sandplane_protocol::{ApiError, ErrorCode, api, issue_binding_token};
+use sandplane_protocol::{ApiError, BindingClaims, ErrorCode, api, issue_binding_token};
 
 use super::scope::to_visible_name;
 use crate::node::Node;
@@ -106,7 +106,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         id: to_visible_name(session.id()),
         state: session.state(),
         epoch: session.epoch(),
-        binding: create_binding(node, state, session),
+        binding: create_binding(node, state, session, super::scope::get_key_id()),
         saved_snapshot: session.get_archived_snapshot().map(|saved| api::SavedSnapshot {
             id: saved.id.to_string(),
             saved_at: jiff::Timestamp::from_millisecond(saved.unix_millis).unwrap_or_default(),
@@ -159,7 +159,9 @@ pub(super) fn create_binding(
     node: &Node,
     state: &ClusterState,
     session: &Session,
+    api_key_id: Option<u64>,
 ) -> Option<api::Binding> {
+    let api_key_id = api_key_id.filter(|_| state.has_version6_rules());
     let host =
         state.get_host(session.host().filter(|_| session.state() == SessionState::Active)?)?;
     Some(api::Binding {
@@ -169,7 +171,7 @@ pub(super) fn create_binding(
             &node.derive_host_token(host.id())?,
             state.id()?,
             session.id(),
-            session.epoch(),
+            BindingClaims { epoch: session.epoch(), api_key_id },
         ),
     })
 }

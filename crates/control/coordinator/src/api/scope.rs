@@ -97,6 +97,11 @@ pub(super) fn get_key() -> Option<Arc<ApiKey>> {
     PRINCIPAL.with(|principal| principal.key.as_ref().map(|(_, key)| key.clone()))
 }
 
+/// Returns the id of the calling request's key, if there is such a request.
+pub(super) fn get_key_id() -> Option<u64> {
+    PRINCIPAL.try_with(|principal| Some(principal.key.as_ref()?.0.to_key_id())).ok()?
+}
+
 /// See [`Principal::confirm_key`].
 pub(super) async fn confirm_key(node: &Node) -> Result<(), ApiError> {
     PRINCIPAL.with(Principal::clone).confirm_key(node).await

@@ -8,11 +8,13 @@ use http::StatusCode;
 use sandplane_lifecycle::{ApiKey, ClusterState, KeyHash, TenantCommand, TenantName};
 use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 use sandplane_protocol::{ApiError, ErrorCode, api};
+use sandplane_snapshot::RemovalRecord;
 
 use super::conversions::to_api_error;
 use super::{commit, scope};
 use crate::controllers::recovery::read_recovered_state;
 use crate::node::Node;
+use crate::tombstones::check_store_with_timeout;
 
 pub(super) fn describe_tenant(
     state: &ClusterState,
@@ -110,8 +112,12 @@ pub(super) async fn delete_tenant(
     DeleteQuery(query): DeleteQuery<api::DeleteTenant>,
 ) -> Result<StatusCode, ApiError> {
     let current = read_recovered_state(&node).await?.require_tenant(&name).unwrap_or_default();
-    commit(&node, TenantCommand::Delete(name, query.generation.unwrap_or(current.generation)))
-        .await?;
+    let generation = query.generation.unwrap_or(current.generation);
+    commit(&node, TenantCommand::Delete(name.clone(), generation)).await?;
+    // The delete of a name that no tenant has had succeeds too.
+    if node.read(|state| state.is_tenant_deleted(&name)) {
+        store_removal(&node, RemovalRecord::Tenant(name)).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -160,6 +166,21 @@ pub(super) async fn revoke_key(
     State(node): State<Arc<Node>>,
     Checked(Path((tenant, hash))): Checked<Path<(TenantName, KeyHash)>>,
 ) -> Result<StatusCode, ApiError> {
-    commit(&node, TenantCommand::RevokeKey(tenant, hash)).await?;
+    commit(&node, TenantCommand::RevokeKey(tenant, hash.clone())).await?;
+    if node.read(ClusterState::has_version6_rules) {
+        store_removal(&node, RemovalRecord::Key(hash)).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Writes `record` to the store, where the import of an earlier backup finds it.
+async fn store_removal(node: &Node, record: RemovalRecord) -> Result<(), ApiError> {
+    let to_error = |cause: &dyn std::fmt::Display| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "the removal applies, but the object store has not recorded it, so repeat it: {cause}"
+        ))
+    };
+    let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    check_store_with_timeout(node, engine).await.map_err(|error| to_error(&error))?;
+    engine.write_removal_record(&record).await.map_err(|error| to_error(&error))
 }

@@ -8,15 +8,27 @@ use sandplane_protocol::peer::issue_read_token;
 
 use crate::handle::ClusterHandle;
 
+/// Sets the fields of `update` that its host's record lacks.
+pub(super) fn add_cluster_fields(
+    state: &ClusterState,
+    update: AssignmentUpdate,
+) -> AssignmentUpdate {
+    AssignmentUpdate {
+        rules_number: state.rules_version().to_number(),
+        revoked_key_ids: state.list_revoked_key_ids(update.since_index, update.index),
+        ..update
+    }
+}
+
 impl ClusterHandle {
     /// Adds a grant to each restore of `update` whose snapshot another host may have, and to each
-    /// migration's destination. Also sets the number of the rules.
+    /// migration's destination. Also calls [`add_cluster_fields`].
     pub(crate) fn add_peer_grants(
         &self,
         state: &ClusterState,
-        mut update: AssignmentUpdate,
+        update: AssignmentUpdate,
     ) -> AssignmentUpdate {
-        update.rules_number = state.rules_version().to_number();
+        let mut update = add_cluster_fields(state, update);
         for assignment in &mut update.assignments {
             if assignment.intent == Intent::Restore
                 && let Some(grant) = self.create_peer_grant(state, assignment)

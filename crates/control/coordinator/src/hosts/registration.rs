@@ -10,6 +10,7 @@ use sandplane_protocol::node::{Register, RegisterReply};
 use sandplane_protocol::rpc::Message;
 use sandplane_protocol::{ApiError, AuthenticatedHost, ErrorCode};
 
+use super::peers::add_cluster_fields;
 use super::{check_log_loss, get_host_timeouts, get_identity, propose_host_command};
 use crate::controllers::recovery::store_binding::wait_for_store_id;
 use crate::handle::get_cluster_id;
@@ -73,8 +74,7 @@ pub(super) async fn register_host(
                 timeouts: get_host_timeouts(&node, host),
                 update: Box::new(AssignmentUpdate {
                     log,
-                    rules_number: state.rules_version().to_number(),
-                    ..host.get_assignment_update(LogIndex::default())
+                    ..add_cluster_fields(state, host.get_assignment_update(LogIndex::default()))
                 }),
             },
             host => {

@@ -13,7 +13,7 @@ use sandplane_lifecycle::{
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
 use sandplane_snapshot::{
-    ListedSession, RestoreError, SnapshotEngine, StallError, check_listable_name,
+    ListedSession, RemovalRecord, RestoreError, SnapshotEngine, StallError, check_listable_name,
 };
 use sandplane_testpoint::is_bug_planted;
 
@@ -27,6 +27,7 @@ use crate::node::Node;
 
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 const MAX_SESSIONS_PER_COMMAND: usize = 256;
+const MAX_REMOVALS_PER_COMMAND: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RecoveryError {
@@ -172,6 +173,7 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
         let (id, region) = engine.read_region_record(key).await?;
         node.propose(RecoveryCommand::Recover(RecoveryStep::RecordRegion(id, region))).await??;
     }
+    import_removals(node, engine).await?;
     let hints = engine.read_record_hints().await?.into_iter();
     let hints: BTreeMap<_, _> = hints.map(|hint| (hint.session.clone(), hint)).collect();
     let hints = Mutex::new(hints);
@@ -211,6 +213,21 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     record_results(node, results).await?;
     for batch in Vec::from_iter(hints.into_inner().into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
         node.propose(RecoveryCommand::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
+    }
+    Ok(())
+}
+
+async fn import_removals(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+    for batch in engine.list_removal_records().await?.chunks(MAX_REMOVALS_PER_COMMAND) {
+        let (mut tenants, mut keys) = (Vec::new(), Vec::new());
+        for record in batch.iter().cloned() {
+            match record {
+                RemovalRecord::Key(hash) => keys.push(hash),
+                RemovalRecord::Tenant(name) => tenants.push(name),
+            }
+        }
+        node.propose(RecoveryCommand::Recover(RecoveryStep::RecordRemovals(tenants, keys)))
+            .await??;
     }
     Ok(())
 }

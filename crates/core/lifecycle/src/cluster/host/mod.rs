@@ -315,6 +315,7 @@ impl Host {
             assignments,
             log: Default::default(),
             rules_number: 0,
+            revoked_key_ids: Vec::new(),
         }
     }
 

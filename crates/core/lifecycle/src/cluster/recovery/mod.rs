@@ -138,6 +138,9 @@ pub enum RecoveryStep {
     /// Adopts the id and the cells of the region that the store records, unless the backup's are later.
     #[tag(8)]
     RecordRegion(crate::ClusterId, crate::Region),
+    /// Deletes the tenants and revokes the keys that the store records so. Only rules version 6 writes such records.
+    #[tag(9)]
+    RecordRemovals(Vec<crate::TenantName>, Vec<crate::KeyHash>),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -288,6 +291,13 @@ impl Transaction<'_> {
                 RecoveryStep::RecordRegion(id, region),
             ) => {
                 self.recover_region(id, region)?;
+                phase
+            }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordRemovals(tenants, keys),
+            ) => {
+                self.record_removals(&tenants, keys);
                 phase
             }
             (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {

@@ -5,9 +5,16 @@ use std::sync::Arc;
 use sandplane_encoding::Numbered;
 
 use crate::cluster::transaction::Transaction;
-use crate::{ClusterState, KeyHash, PriorityClass, Refusal, RollbackPolicy, TenantName};
+use crate::{ClusterState, KeyHash, LogIndex, PriorityClass, Refusal, RollbackPolicy, TenantName};
 
 const MAX_DESCRIPTION_BYTES: usize = 256;
+
+impl KeyHash {
+    /// Returns its first 64 bits, by which a binding token names the key that has received it.
+    pub fn to_key_id(&self) -> u64 {
+        u64::from_str_radix(&self.as_str()[..16], 16).expect("a key hash has 64 hexadecimal digits")
+    }
+}
 
 /// What an API key opens.
 #[derive(Clone, Debug, PartialEq, Eq, Numbered)]
@@ -39,6 +46,13 @@ impl ClusterState {
     pub fn list_keys(&self) -> impl Iterator<Item = (&KeyHash, &ApiKey)> {
         self.tenant.keys.iter().filter_map(|(hash, key)| Some((hash, key.as_deref()?)))
     }
+
+    /// Returns the ids of the keys that were revoked after `since_index` and up to `index`, for the hosts.
+    pub fn list_revoked_key_ids(&self, since_index: LogIndex, index: LogIndex) -> Vec<u64> {
+        let revocations = self.tenant.revocations.iter().rev();
+        let revocations = revocations.take_while(|(revoked_at, _)| *revoked_at > since_index);
+        revocations.filter(|(revoked_at, _)| *revoked_at <= index).map(|(_, id)| *id).collect()
+    }
 }
 
 impl Transaction<'_> {
@@ -60,9 +74,34 @@ impl Transaction<'_> {
 
     /// Accepts a repeat.
     pub(super) fn revoke_key(&mut self, tenant: &TenantName, hash: KeyHash) -> Result<(), Refusal> {
-        let entry = self.state.tenant.keys.get_mut(&hash);
-        let entry = entry.filter(|entry| entry.as_ref().is_none_or(|key| key.tenant == *tenant));
-        *entry.ok_or_else(|| Refusal::UnknownKey(tenant.clone(), hash))? = None;
+        let entry = self.state.tenant.keys.get(&hash);
+        if entry.is_none_or(|entry| entry.as_ref().is_some_and(|key| key.tenant != *tenant)) {
+            return Err(Refusal::UnknownKey(tenant.clone(), hash));
+        }
+        self.record_revocations([hash]);
         Ok(())
+    }
+
+    /// Every revocation goes through here. From rules version 6 on, it also ends the keys' binding tokens.
+    pub(super) fn record_revocations(&mut self, hashes: impl IntoIterator<Item = KeyHash>) {
+        let (index, previous_count) = (self.index(), self.state.tenant.revocations.len());
+        for hash in hashes {
+            let id = hash.to_key_id();
+            // A withdrawn key has no entry, and may have received tokens.
+            if self.state.tenant.keys.insert(hash, None) != Some(None)
+                && self.state.has_version6_rules()
+            {
+                self.state.tenant.revocations.insert((index, id));
+            }
+        }
+        if self.state.tenant.revocations.len() == previous_count {
+            return;
+        }
+        // Any other host gets them with its next assignment.
+        let hosts = self.state.hosts().filter(|host| !host.assignments.is_empty());
+        for id in Vec::from_iter(hosts.map(|host| host.id().clone())) {
+            self.update_host(&id, |host| host.assignment_index = index);
+            self.effect.outdated_hosts.push(id);
+        }
     }
 }

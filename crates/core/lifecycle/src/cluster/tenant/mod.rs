@@ -30,6 +30,9 @@ pub(crate) struct ClusterFields {
     /// The names of the tenants that were deleted since [`crate::RulesVersion::Version6`].
     #[tag(3)]
     deleted_tenants: OrdSet<TenantName>,
+    /// The log index and [`KeyHash::to_key_id`] of each revocation since then.
+    #[tag(4)]
+    revocations: OrdSet<(LogIndex, u64)>,
 }
 
 /// The settings of a tenant.

@@ -16,6 +16,11 @@ impl ClusterState {
         self.tenant.deleted_tenants.iter()
     }
 
+    /// Returns whether [`Self::list_deleted_tenants`] has `name`.
+    pub fn is_tenant_deleted(&self, name: &TenantName) -> bool {
+        self.tenant.deleted_tenants.contains(name)
+    }
+
     /// Returns the hashes of the revoked keys, in ascending order.
     pub fn list_revoked_keys(&self) -> impl Iterator<Item = &KeyHash> {
         self.tenant.keys.iter().filter(|(_, key)| key.is_none()).map(|(hash, _)| hash)
@@ -141,7 +146,7 @@ impl Transaction<'_> {
     }
 
     /// A session that such a tenant still has here stays, and only an operator reaches it.
-    pub(super) fn record_removals(&mut self, tenants: &[TenantName], keys: Vec<KeyHash>) {
+    pub(crate) fn record_removals(&mut self, tenants: &[TenantName], keys: Vec<KeyHash>) {
         for name in tenants.iter().filter(|name| !name.is_default()) {
             let builds = self.state.list_tenant_builds(name);
             for template in Vec::from_iter(builds.map(|build| build.get_upload().0.clone())) {
@@ -149,17 +154,14 @@ impl Transaction<'_> {
             }
             self.remove_tenant(name);
         }
-        for hash in keys {
-            if self.state.get_key(&hash).is_some() || !is_bug_planted("r41_forgets_unknown_key") {
-                self.state.tenant.keys.insert(hash, None);
-            }
-        }
+        let is_recorded = |hash: &KeyHash| {
+            self.state.get_key(hash).is_some() || !is_bug_planted("r41_forgets_unknown_key")
+        };
+        self.record_revocations(Vec::from_iter(keys.into_iter().filter(is_recorded)));
     }
 
     fn remove_tenant(&mut self, name: &TenantName) {
-        for hash in self.state.list_tenant_keys(name) {
-            self.state.tenant.keys.insert(hash, None);
-        }
+        self.record_revocations(self.state.list_tenant_keys(name));
         self.state.tenant.tenants.remove(name);
         if self.state.has_version6_rules() && !is_bug_planted("r41_tenant_name_is_reused") {
             self.state.tenant.deleted_tenants.insert(name.clone());
