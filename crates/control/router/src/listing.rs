@@ -75,3 +75,21 @@ pub(crate) async fn list_snapshots(
     }
     Ok(merge_pages(pages.iter().map(|page| json!(page)).collect(), query, "snapshots", "name"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_page_ends_with_the_shortest_page_that_has_a_successor() {
+        let create_page = |ids: &[&str], next_cursor: Option<&str>| {
+            let items = Vec::from_iter(ids.iter().map(|id| json!({ "id": id })));
+            json!({ "sessions": items, "next_cursor": next_cursor })
+        };
+        let pages = vec![create_page(&["b"], Some("b")), create_page(&["a", "d"], None)];
+        assert_eq!(
+            merge_pages(pages, None, "sessions", "id").0,
+            create_page(&["a", "b"], Some("b"))
+        );
+    }
+}

@@ -3,7 +3,9 @@
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
 use sandplane_lifecycle::Epoch;
-use sandplane_protocol::{ErrorCode, Token, TokenSet, issue_binding_token, verify_binding_token};
+use sandplane_protocol::{
+    BindingClaims, ErrorCode, Token, TokenSet, issue_binding_token, verify_binding_token,
+};
 
 fn derive_host_token(node_token: &str, host: &str) -> Token {
     node_token.parse::<Token>().unwrap().derive_host_token(&host.parse().unwrap())
@@ -30,10 +32,10 @@ fn a_binding_token_opens_one_session_on_one_host() {
     let (old_key, new_key) = ("old-node-token-0123", "new-node-token-0123");
     let own_tokens = [new_key, old_key].map(|key| derive_host_token(key, "own"));
     let own_tokens = TokenSet::from_iter(own_tokens);
+    let claims = BindingClaims { epoch: Epoch(7), api_key_id: None };
     let issue = |key, host, cluster: &str, session: &str| {
         let (cluster, session) = (cluster.parse().unwrap(), session.parse().unwrap());
-        let token =
-            issue_binding_token(&derive_host_token(key, host), &cluster, &session, Epoch(7));
+        let token = issue_binding_token(&derive_host_token(key, host), &cluster, &session, claims);
         token.expose_secret().to_owned()
     };
     let verify = |token: &str| {
@@ -41,8 +43,8 @@ fn a_binding_token_opens_one_session_on_one_host() {
             .map_err(|error| error.code)
     };
     let valid = issue(new_key, "own", "c", "s");
-    assert_eq!(verify(&valid), Ok(Epoch(7)));
-    assert_eq!(verify(&issue(old_key, "own", "c", "s")), Ok(Epoch(7)));
+    assert_eq!(verify(&valid), Ok(claims));
+    assert_eq!(verify(&issue(old_key, "own", "c", "s")), Ok(claims));
     for outdated in
         [issue(new_key, "other", "c", "s"), issue("retired-node-token", "own", "c", "s")]
     {
@@ -50,7 +52,15 @@ fn a_binding_token_opens_one_session_on_one_host() {
     }
     let neighbor = issue(new_key, "own", "c", "neighbor");
     let neighbor_code = neighbor.rsplit_once('.').unwrap().1;
+    let key_claims = BindingClaims { api_key_id: Some(1), ..claims };
+    let (cluster, session) = ("c".parse().unwrap(), "s".parse().unwrap());
+    let key_token =
+        issue_binding_token(&derive_host_token(new_key, "own"), &cluster, &session, key_claims);
+    assert_eq!(verify(key_token.expose_secret()), Ok(key_claims));
+    let without_key_id = key_token.expose_secret().strip_suffix(".1").unwrap();
     let invalid_tokens = [
+        without_key_id.to_owned(),
+        format!("{without_key_id}.2"),
         format!("{}.{neighbor_code}", valid.rsplit_once('.').unwrap().0),
         neighbor,
         issue(new_key, "own", "other-cluster", "s"),

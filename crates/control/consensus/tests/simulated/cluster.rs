@@ -28,6 +28,9 @@ pub(crate) struct Item {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct List(pub(crate) imbl::Vector<Item>);
 
+/// The values whose commands count as a thousand changes.
+pub(crate) const COSTLY_VALUES: std::ops::Range<u64> = 1 << 40..1 << 41;
+
 impl StateMachine for List {
     /// A unique value, and padding.
     type Command = (u64, String);
@@ -44,6 +47,10 @@ impl StateMachine for List {
         let (offset, item) = (self.0.len(), Item { term, index, value: command.0 });
         self.0.push_back(item);
         (offset, (offset, item))
+    }
+
+    fn count_changes((_, item): &Self::Effect) -> usize {
+        if COSTLY_VALUES.contains(&item.value) { 1000 } else { 1 }
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sandplane_consensus::{MAX_COMMAND_BYTES, ReplicaConfig, ReplicaError, StartError, Tuning};
+use sandplane_lifecycle::LogIndex;
 use sandplane_runtime_sim::{MachineConfig, MessageAction};
 
-use crate::cluster::{Cluster, MILLISECOND, SECOND, create_small_tuning};
+use crate::cluster::{COSTLY_VALUES, Cluster, MILLISECOND, SECOND, create_small_tuning};
 
 fn measure(cluster: &Cluster, operation: impl FnOnce()) -> Duration {
     let start = cluster.simulation.now();
@@ -266,6 +267,32 @@ fn one_distant_replica_catches_up_and_lets_the_others_restart() {
                 "{round_trip:?}, after the start of {id}"
             );
         }
+    }
+}
+
+#[test]
+fn few_large_or_costly_commands_are_compacted_also_while_a_peer_is_down() {
+    // The first allows 2.6 MB since a snapshot, and 1.3 MB below it. A peer that is down triples the former.
+    for (retained_entry_count, values, padding_length) in
+        [(2000, 1 << 30..1 << 31, 100_000), (5, COSTLY_VALUES, 0)]
+    {
+        let tuning = Tuning { snapshot_threshold: 4000, retained_entry_count, ..Tuning::default() };
+        let mut cluster = Cluster::start_three(1, &tuning);
+        let [leader, follower, lagging] = cluster.get_roles();
+        cluster.kill(lagging);
+        for value in values.take(300) {
+            let command = (value, "x".repeat(padding_length));
+            cluster.simulation.block_on(cluster.get_replica(leader).propose(command)).unwrap();
+            cluster.simulation.run_for(10 * MILLISECOND);
+        }
+        for (id, max_count) in [(leader, 110), (follower, 50)] {
+            let replica = cluster.get_replica(id);
+            let last_index = replica.get_status().applied_index.0;
+            assert_eq!(replica.read_commands_after(LogIndex(last_index - max_count), 1), None);
+            assert!(replica.read_commands_after(LogIndex(last_index - 5), 1).is_some());
+        }
+        cluster.start(lagging);
+        cluster.check_convergence();
     }
 }
 

@@ -87,7 +87,7 @@ async fn run_round(
     let (first, second) = (&fixture.clusters[0], &fixture.clusters[1]);
     let name = format!("tenant-{number}");
     let first_backup = first.client.export_backup().await.unwrap();
-    if number % 4 == 0 {
+    if number.is_multiple_of(4) {
         set_quota(&second.client, &name, 1).await.unwrap();
         add_key(&second.client, &name, number).await.ok();
         // Cell 2 compares itself with cell 1 meanwhile.
@@ -232,5 +232,26 @@ fn tenant_that_only_a_later_cell_has_keeps_its_session_and_stops_no_tag() {
         let error = set_quota(&router, "south", 1).await.unwrap_err();
         assert_eq!(error.code(), Some(ErrorCode::InvalidState));
         assert!(first.read_state(|state| state.require_tenant(&parse_name("south")).is_err()));
+    });
+}
+
+#[test]
+fn import_of_a_single_cluster_revives_no_key_or_tenant() {
+    run_test(1, async |fixture| {
+        let cluster = &fixture.clusters[0];
+        for (number, name) in ["north", "south", "north"].into_iter().enumerate() {
+            set_quota(&cluster.client, name, 1).await.unwrap();
+            add_key(&cluster.client, name, number).await.unwrap();
+        }
+        let backup = cluster.client.export_backup().await.unwrap();
+        cluster.client.revoke_key(&parse_name("north"), &hash_key(0)).await.unwrap();
+        cluster.client.delete_tenant(&parse_name("south")).await.unwrap();
+        cluster.recover(Some(backup)).await;
+        let state = cluster.read_state(Clone::clone);
+        assert_eq!(
+            [0, 1, 2].map(|number| state.get_key(&hash_key(number)).is_some()),
+            [false, false, true]
+        );
+        assert!(state.is_tenant_deleted(&parse_name("south")));
     });
 }

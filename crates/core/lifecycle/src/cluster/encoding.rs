@@ -200,6 +200,9 @@ impl ClusterState {
     fn rebuild_assignments(&mut self) -> Result<(), String> {
         for (id, host) in self.hosts.clone() {
             let mut host = Arc::unwrap_or_clone(host);
+            if !host.leases.contains_key(&host.incarnation) {
+                return Err(format!("host {id} has no lease of incarnation {}", host.incarnation));
+            }
             for (index, session_id, vm) in std::mem::take(&mut host.change_order) {
                 let record = self.get_record(&session_id);
                 let assignments = record.iter().flat_map(|session| session.assignments());

@@ -290,6 +290,9 @@ impl Transaction<'_> {
     }
 
     fn install_image(&mut self, position: ArchivePosition) -> Result<(), Refusal> {
+        if position.index.0 > u64::MAX / 2 {
+            return Err(Refusal::OutOfRange(format!("the image has index {}", position.index)));
+        }
         let chunks = std::mem::take(&mut self.state.recovery.replay.chunks);
         let mut image: ClusterState = sandplane_encoding::decode(&Vec::from_iter(chunks).concat())
             .map_err(|error| Refusal::OutOfRange(format!("the image is malformed: {error}")))?;

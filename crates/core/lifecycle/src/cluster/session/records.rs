@@ -330,13 +330,11 @@ mod tests {
     use super::*;
     use crate::{ClusterState, ExpiryPolicy, Generation, SessionCommand, Term, VmSize};
 
-    #[test]
-    fn expiry_is_indexed_although_an_earlier_image_marks_its_session_as_unindexed() {
-        let (id, mut state) = ("s".parse::<SessionId>().unwrap(), ClusterState::default());
+    fn create_idle_session(id: &SessionId, owner: SessionId) -> Session {
         let spec =
             SessionSpec { size: VmSize::DEFAULT, template: None, metadata: Default::default() };
         let snapshot_id = SnapshotId::INHERITED;
-        let origin = SnapshotOrigin::Session { session: id.clone(), id: snapshot_id };
+        let origin = SnapshotOrigin::Session { session: owner, id: snapshot_id };
         let saved = Some(Arc::new(SavedSnapshot {
             id: snapshot_id,
             snapshot: SnapshotRef { origin, manifest: ManifestDigest::new(1, [0; 32]) },
@@ -344,7 +342,38 @@ mod tests {
             covered_index: LogIndex(0),
             integrity: Integrity::Intact,
         }));
-        let session = Session { saved, was_activated: true, ..Session::new(id.clone(), spec, 0) };
+        Session { saved, was_activated: true, ..Session::new(id.clone(), spec, 0) }
+    }
+
+    #[test]
+    fn idle_session_with_the_snapshot_of_another_is_packed() {
+        let [id, parent] = ["child", "parent"].map(|id| id.parse::<SessionId>().unwrap());
+        let session = create_idle_session(&id, parent);
+        let record = Record::new(session.clone());
+        assert!(matches!(&record, Record::Encoded(_, bytes) if bytes.0.len() < 100));
+        assert_eq!(*record.decode(&id), session);
+        // A replica of release 0cb8704b cannot decode those bytes.
+        assert!(matches!(
+            RecordEncoder::new(false).encode_record(&id, &record),
+            StoredRecord::Decoded(_)
+        ));
+    }
+
+    #[test]
+    fn list_of_idle_sessions_decodes_no_other_record() {
+        let [other_id, id] = ["other", "s"].map(|id| id.parse::<SessionId>().unwrap());
+        let (session, mut records) =
+            (create_idle_session(&id, id.clone()), SessionRecords::default());
+        let undecodable_bytes = EncodedBytes([NOT_IDLE].into());
+        records.insert_encoded(other_id, session.spec.clone(), undecodable_bytes);
+        records.insert(session.clone());
+        assert_eq!(Vec::from_iter(records.list_idle_after(None)), [Arc::new(session)]);
+    }
+
+    #[test]
+    fn expiry_is_indexed_although_an_earlier_image_marks_its_session_as_unindexed() {
+        let (id, mut state) = ("s".parse::<SessionId>().unwrap(), ClusterState::default());
+        let session = create_idle_session(&id, id.clone());
         state.insert_decoded_session(session);
         let policy =
             ExpiryPolicy { deletes_on_timeout: false, retention: Some(Duration::from_secs(1)) };
