@@ -21,6 +21,21 @@ A router has only a client token, and should not get more. The coordinators alre
 It reads both catalogs whole, which is linear in the tenants and keys. A copy removes nothing while cell 1 is imported and not yet synchronized, since its backup lacks later changes.
 Builds are not copied that way: that still takes `cell sync`.
 
+## What cell 1 lacks
+
+The first copy undid such a tenant or key with the ordinary delete or revocation, which is recorded for good and spreads. Testers made it destroy valid ones in five ways:
+after a change with `--cell 2`, two imports, a late read, a replay with a gap, and an upgrade. Each was a missing record that counted as evidence.
+
+| Option | Result |
+|---|---|
+| Merge additions in both directions, like removals | Nothing is ever removed for its absence. But a cell of the previous release shows no revocations, and a key that was added with `--cell N` would open the whole region. |
+| **Withdraw it at the target's generation, without a record** | Chosen. A wrong withdrawal is undone by the next copy. A router fences before it confirms a new key, which costs one commit in each later cell. |
+
+An outdated read could still withdraw a confirmed key for five seconds. Returning `is_open` with the values fails for a 404. So a pass writes only if cell 1 was open, with one
+`counter_floor`, before and after its reads. That costs each change one more pass of reads.
+
+A later cell could have withdrawn a tenant on a direct delete. The records of its deleted sessions would then have looked like a former owner's, and blocked its return for a day. So it refuses.
+
 ## The names of deleted tenants
 
 | Option | Result |
@@ -33,4 +48,4 @@ Builds are not copied that way: that still takes `cell sync`.
 
 - Until a cell's rules are at version 6, it records no removal of what it lacks, and has neither fences nor closed tenants.
 - A router of the previous release sends no fence, and closes no tenant. The cells converge after its late copies, and a session that it leaves behind has no owner.
-- The import of a single cluster still revives the keys that were revoked since the backup.
+- Until then it also revokes or deletes what cell 1 lacks, since it cannot withdraw.

@@ -1,6 +1,6 @@
-# The router answers 201 for a key that its own request has revoked (open)
+# The router answers 201 for a key that its own request has revoked
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/added_key_is_revoked_by_its_copy`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/added_key_is_revoked_by_its_copy`, showed it.
 
 **Harm.** The operator gets 201, and the key gets 401 in every cell. Minor.
 
@@ -10,6 +10,8 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Runs.** 3 of 3 fail. `--control` passed, 1 of 1. **Former release:** does not undo the first request, so the case does not apply (exit 2).
 
-**Cause (read, not patched).** The copy finds the key revoked in cell 2, revokes it in cell 1 (`crates/control/router/src/replication.rs:118`), and succeeds. `finish_change` (`catalog.rs`) then returns cell 1's earlier 201.
+**Cause.** The copy finds the key revoked in cell 2, revokes it in cell 1 (`crates/control/router/src/replication.rs`), and succeeds. `finish_change` (`catalog.rs`) then returns cell 1's earlier 201.
 
-**Fix.** After the copy of `Subject::AddedKey`, check that cell 1 still has the key, and otherwise fail.
+**Fix.** The undone key is withdrawn, so it can be added again. If a later cell has really revoked it, the router checks cell 1 after the copy, and answers 409.
+
+**Test.** `key_that_only_a_later_cell_has_revoked_is_refused` and `late_withdrawal_of_a_key_that_is_confirmed_meanwhile_is_void`.

@@ -1,6 +1,6 @@
-# A late registration of a build undoes a confirmed tag change in cell 2 (open)
+# A late registration of a build undoes a confirmed tag change in cell 2
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/late_build_copy_reverts_tag`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/late_build_copy_reverts_tag`, showed it.
 
 **Harm.** After a 200 that moved `default` back to build 1, five of five new sessions in cell 2 started from the withdrawn build 2. Convergence repairs the tag within 10 s; those sessions keep the wrong image.
 
@@ -10,7 +10,9 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Runs.** 3 of 3 fail. `--control` passed, 2 of 2. **Former release:** fails too, 1 of 1, and does not repair the tag.
 
-**Cause (read, not patched).** `copy_builds` (`crates/sandplane/src/commands/cell.rs:147`) registers the build with the tags that it read earlier. `add_build`
-(`crates/core/lifecycle/src/cluster/catalog/tags.rs:144`) moves them without a generation, so no fence applies.
+**Cause.** `copy_builds` (`crates/sandplane/src/commands/cell.rs`) registers the build with the tags that it read earlier. `add_build`
+(`crates/core/lifecycle/src/cluster/catalog/tags.rs`) moves them without a generation, so no fence applies.
 
-**Fix.** Register a copy without tags, which is safe now that a later cell keeps what cell 1 has, and let `copy_tags` set them.
+**Fix.** A later cell accepts a build without tags, and `copy_tags` sets them at its generation.
+
+**Test.** `late_copy_of_a_build_moves_no_tag`.

@@ -1,6 +1,6 @@
-# After the upgrade, cell 1 accepts a former tenant's name that cell 2 refuses (open)
+# After the upgrade, cell 1 accepts a former tenant's name that cell 2 refuses
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/refused_tenant_name_blocks_region`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `region/refused_tenant_name_blocks_region`, showed it.
 
 **Harm.** The create gets 503, and leaves the tenant in cell 1 only. `cell sync` exits with 1, and the build of an unrelated public template exits with 3 and does not reach cell 2.
 By the code that lasts until the tenant is deleted, or cell 2 drops the session's record after 12 to 24 h.
@@ -11,7 +11,9 @@ By the code that lasts until the tenant is deleted, or cell 2 drops the session'
 
 **Runs.** 3 of 3 fail. `--control` (the session was in cell 1) passed, 1 of 1. **Former release:** not run alone; it lacks the check. The case belongs in `region/`, and needs `RELEASED_PROGRAM`.
 
-**Cause (read, not patched).** `check_tenant_remains` (`crates/core/lifecycle/src/cluster/tenant/removals.rs:25`) sees one cell's records, and the router asks only cell 1 before it applies
-(`crates/control/router/src/catalog.rs`, `set_tenant`). `addition.rs:133` then returns before it copies builds.
+**Cause.** `check_tenant_remains` (`crates/core/lifecycle/src/cluster/tenant/removals.rs`) sees one cell's records, and the router asks only cell 1 before it applies
+(`crates/control/router/src/catalog.rs`, `set_tenant`). `addition.rs` then returns before it copies builds.
 
-**Fix.** Let the router ask every cell whether a new name is free, before cell 1 creates it. Do not let one tenant's refusal stop the copy of builds.
+**Fix.** The router asks every cell whether a new name is free, so it creates no tenant while one is down.
+
+**Test.** `tenant_that_only_a_later_cell_has_keeps_its_session_and_stops_no_tag`.
