@@ -38,3 +38,5 @@ The adoption test again writes memory before its eviction, as the check asked.
 
 `planted_recovery_bugs_are_found` then failed: none of its 400 seeds found `r1_restore_repeats_counters`, which needs a wall clock that is behind the previous import's. Its bound is unchanged.
 The odd import seeds without expiry now set all replicas' clocks back by a day before each later import. The test then passed. Another model read both changes, and found them as strict as before.
+
+`packs_that_an_upload_replaces_stay_and_are_evicted_first` asserted that a full cache keeps the previous manifest. It now asserts, as exactly, that this leaves with the replaced packs: a VM's directory has a copy of its base's manifest.

@@ -33,7 +33,8 @@ mod upload;
 mod verification;
 
 pub use cache::{
-    CachePin, DurablePin, ErasedFiles, ObjectCache, SpaceClaim, format_cache_file_name,
+    CachePin, DurablePin, ErasedFiles, ObjectCache, ResidentPacks, SpaceClaim,
+    format_cache_file_name,
 };
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};

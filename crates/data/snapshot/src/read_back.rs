@@ -99,6 +99,7 @@ impl SnapshotEngine {
         let mut operation = Operation::for_upload(&self.shared);
         (operation.class, operation.promotion) = (IoClass::Session, progress.promotion.clone());
         operation.is_speculative = !is_final;
+        operation.caches_downloads = true;
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };
@@ -111,6 +112,11 @@ impl SnapshotEngine {
         let jobs = unverified.into_iter().map(|it| operation.read_back_pack(it, progress));
         operation.run_concurrently(jobs).await?;
 
+        if *is_final {
+            // The packs that were read back are new to the cache.
+            let packs = PackPages::from_manifest(&manifest, &snapshot.origin);
+            operation.record_cached_snapshot(snapshot, &packs, &manifest.history);
+        }
         operation.verify_suspect_packs(sources.iter().filter(|_| *is_final)).await
     }
 

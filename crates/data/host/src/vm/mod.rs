@@ -2,6 +2,7 @@
 
 pub(crate) mod access_sampler;
 pub(crate) mod cache_pins;
+mod cache_residency;
 pub(crate) mod driver_progress;
 pub(crate) mod migration;
 pub(crate) mod network;

@@ -133,7 +133,8 @@ impl Operation<'_> {
         reservation: Reservation,
         decode: &Arc<impl Fn(&[u8]) -> Result<T, FormatError> + Send + Sync + 'static>,
     ) -> Result<(T, Reservation), ReadFailure> {
-        let cache_write = self.cache.map(|cache| (cache, data.clone()));
+        let cache = self.cache.or(self.engine.cache.as_ref().filter(|_| self.caches_downloads));
+        let cache_write = cache.map(|cache| (cache, data.clone()));
         let output = self.decode_bytes(target, data, reservation, decode).await?;
         if self.class.is_urgent() || self.decode_limit.is_some() {
             self.engine.stats.lock().fetched_bytes += target.range.end - target.range.start;

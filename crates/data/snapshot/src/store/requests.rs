@@ -48,6 +48,8 @@ pub(crate) struct Operation<'a> {
     pub(crate) decode_limit: Option<Arc<PrioritySemaphore>>,
     /// The cache through which it reads.
     pub(crate) cache: Option<&'a Arc<ObjectCache>>,
+    /// Whether it adds its downloads to the engine's cache even without `cache`.
+    pub(crate) caches_downloads: bool,
     /// The host that it reads before the store. Only the loads of a VM have one.
     pub(crate) peer: Option<Arc<Peer>>,
     /// Whether an object that stays unreadable while the store answers counts as damaged. It is set
@@ -73,6 +75,7 @@ impl<'a> Operation<'a> {
             promotion: Arc::default(),
             decode_limit: None,
             cache: None,
+            caches_downloads: false,
             peer: None,
             rejects_unreadable_objects: false,
             is_speculative: false,

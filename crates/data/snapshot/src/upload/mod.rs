@@ -38,7 +38,6 @@ use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::address::{join_devices, split_batches};
 use crate::format::manifest::Manifest;
 use crate::marker::MISSING_MARKER;
-use crate::restore::select_predicted_packs;
 use crate::stats::GaugeGuard;
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
@@ -266,13 +265,12 @@ impl Upload<'_> {
         // The order of completion must not change the manifest.
         packs.sort_by_key(|source| (source.writer.clone(), source.pack.layout.pages.min()));
 
-        let predicted_packs = select_predicted_packs(&packs, &prediction.history);
         let manifest = Manifest {
             geometry: self.geometry,
             template,
             zero_pages,
             working_set: prediction.working_set,
-            history: prediction.history,
+            history: prediction.history.clone(),
             lineage: self.lineage.clone(),
             rollback_hint: self.rollback_hint.clone(),
             packs: packs.iter().map(|pack| pack.to_entry(&self.request.origin)).collect(),
@@ -283,14 +281,7 @@ impl Upload<'_> {
         if !is_bug_planted("r8_failed_put_counts_as_stored") {
             self.confirm_storage(&snapshot, &packs).await?;
         }
-        let engine = self.operation.engine;
-        if let Some(cache) = &engine.cache {
-            let pack_keys = packs.iter().map(|pack| self.operation.format_pack_key(pack));
-            let manifest_key = engine.keys.format_manifest_key(&snapshot);
-            let predicted_keys =
-                predicted_packs.iter().map(|it| self.operation.format_pack_key(it));
-            cache.record_snapshot(&manifest_key, pack_keys, predicted_keys);
-        }
+        self.operation.record_cached_snapshot(&snapshot, &packs, &prediction.history);
         Ok(snapshot)
     }
 

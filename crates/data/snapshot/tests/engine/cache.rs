@@ -156,12 +156,16 @@ impl CacheFixture {
 
     async fn save_and_pin_session(&self, name: &str) -> Session {
         let session = self.save_session(name).await;
+        self.read_back_session(&session).await;
+        session
+    }
+
+    async fn read_back_session(&self, session: &Session) {
         let (snapshot, is_final, interrupted_upload) = (session.saved.clone().unwrap(), true, None);
         let plan =
             ReadBackPlan { snapshot, is_final, interrupted_upload, includes_own_packs: true };
         let engine = &self.fixture.engine;
         engine.read_back(&plan, &Default::default(), &Default::default()).await.unwrap();
-        session
     }
 }
 
@@ -419,8 +423,7 @@ fn packs_that_an_upload_replaces_stay_and_are_evicted_first() {
         let objects = host.fixture.engine.list_session_objects(&session.name).await.unwrap();
         let names = host.disk.inner.list_file_names();
         assert!(objects.iter().all(|object| names.contains(&format_cache_file_name(&object.key))));
-        // The previous manifest stays.
-        assert_eq!(host.disk.count_files(&session), objects.len() + 1);
+        assert_eq!(host.disk.count_files(&session), objects.len());
         assert_eq!(host.disk.count_files(&other_session), 5);
     });
 }
@@ -455,6 +458,39 @@ fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
         assert_eq!(count_files(), [5, 5, 0]);
         evict_bytes(session_bytes * 7 / 8).await;
         assert_eq!(count_files(), [2, 4, 0]);
+    });
+}
+
+#[test]
+fn resident_packs_are_evicted_before_a_recent_session_and_after_an_old_one() {
+    let session_bytes = measure_session_bytes();
+    // A session has a manifest and four packs.
+    let cases = [(SECOND, true, [5, 1]), (SECOND, false, [1, 5]), (SECOND * 3600, true, [1, 5])];
+    for (idle_time, is_resident, expected_counts) in cases {
+        run_test_with_capacity(session_bytes * 9 / 4, async |host| {
+            let idle_session = host.save_session("a").await;
+            host.fixture.runtime.sleep(idle_time).await;
+            let running_session = host.save_session("b").await;
+            let packs = host.fixture.engine.mark_packs_resident(&running_session.name);
+            let _packs = packs.filter(|_| is_resident);
+            host.save_session("c").await;
+            let counts = [&idle_session, &running_session].map(|it| host.disk.count_files(it));
+            assert_eq!(counts, expected_counts, "{idle_time:?}, {is_resident}");
+        });
+    }
+}
+
+#[test]
+fn read_back_caches_evicted_packs_again_without_a_pin() {
+    run_test_with_capacity(measure_session_bytes() * 5 / 4, async |host| {
+        let (engine, session) = (&host.fixture.engine, host.save_session("a").await);
+        let packs = engine.mark_packs_resident(&session.name);
+        host.save_session("b").await;
+        drop(packs);
+        assert_eq!(host.disk.count_files(&session), 1);
+        host.read_back_session(&session).await;
+        host.fixture.runtime.sleep(SECOND).await;
+        assert_eq!((host.disk.count_files(&session), engine.get_pinned_bytes()), (5, 0));
     });
 }
 
