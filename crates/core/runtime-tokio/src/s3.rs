@@ -130,6 +130,8 @@ pub struct S3Store {
     single_delete_bucket: AmazonS3,
     /// Whether the store has refused `DeleteObjects` as not implemented.
     lacks_batch_delete: Arc<AtomicBool>,
+    /// Whether the store has carried out a PUT with `If-None-Match`, or refused it for an existing key.
+    accepts_conditions: Arc<AtomicBool>,
     http_client: S3HttpClient,
     pacer: Arc<RepeatPacer>,
     config: Arc<S3Config>,
@@ -159,6 +161,7 @@ impl S3Store {
             bucket: build_client(builder.clone())?,
             single_delete_bucket: build_client(builder.with_disable_bulk_delete(true))?,
             lacks_batch_delete: Arc::default(),
+            accepts_conditions: Arc::default(),
             http_client,
             pacer: Arc::default(),
             config: saved_config,
@@ -205,10 +208,28 @@ impl ObjectStore for S3Store {
     }
 
     /// Sends no repeat, which would race the original for the key.
+    ///
+    /// A store that has only ever refused the condition as not implemented is used like one that ignores it,
+    /// which callers detect. Once it has accepted one, they may rely on it, so such a refusal is an error.
     async fn create(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
-        let result =
-            self.bucket.put_opts(&parse_key(key)?, data.into(), PutMode::Create.into()).await;
-        result.map(drop).map_err(convert_error)
+        let path = parse_key(key)?;
+        let send_put = async |mode: PutMode| {
+            let result = self.bucket.put_opts(&path, data.clone().into(), mode.into()).await;
+            result.map(drop).map_err(convert_error)
+        };
+        let result = send_put(PutMode::Create).await;
+        match &result {
+            Ok(()) | Err(StoreError::AlreadyExists) => {
+                self.accepts_conditions.store(true, Ordering::SeqCst);
+            }
+            Err(error)
+                if is_not_implemented(error) && !self.accepts_conditions.load(Ordering::SeqCst) =>
+            {
+                return send_put(PutMode::Overwrite).await;
+            }
+            Err(_) => {}
+        }
+        result
     }
 
     async fn start_get(

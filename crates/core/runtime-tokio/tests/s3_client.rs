@@ -4,7 +4,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -306,6 +306,26 @@ async fn create_distinguishes_an_existing_object_from_a_conflict() {
         matches!(&result, Err(StoreError::Failed(cause)) if cause.contains("409")),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn unimplemented_condition_is_omitted_only_until_the_store_accepts_one() {
+    let (is_implemented, plain_count) =
+        (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let state = (is_implemented.clone(), plain_count.clone());
+    let router = Router::new().fallback(async move |headers: http::HeaderMap| {
+        let is_conditional = headers.contains_key(http::header::IF_NONE_MATCH);
+        state.1.fetch_add(usize::from(!is_conditional), Ordering::SeqCst);
+        let is_refused = is_conditional && !state.0.load(Ordering::SeqCst);
+        let status = if is_refused { StatusCode::NOT_IMPLEMENTED } else { StatusCode::OK };
+        (status, [(http::header::ETAG, "\"1\"")])
+    });
+    let client = start_server(router, Duration::from_secs(60));
+    for (is_accepted, is_success) in [(false, true), (true, true), (false, false)] {
+        is_implemented.store(is_accepted, Ordering::SeqCst);
+        assert_eq!(client.create("a", "data".into()).await.is_ok(), is_success);
+        assert_eq!(plain_count.load(Ordering::SeqCst), 1);
+    }
 }
 
 #[tokio::test]
