@@ -17,6 +17,8 @@ use crate::inode::{Change, Inode};
 
 /// The reported size of every disk. Only [`SimDisk::set_full`] reduces the available space.
 const DISK_BYTES: u64 = 1 << 40;
+/// A sync writes the journal and its commit record, and flushes the device.
+const OPERATIONS_PER_SYNC: u32 = 3;
 
 /// Speed of a disk. Each operation takes 50% to 150% of its latency.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,6 +39,15 @@ impl Default for DiskConfig {
             bandwidth: 2_000_000_000,
         }
     }
+}
+
+/// The limits of a slow device. Reads, writes and syncs wait in one queue, and no read is served from memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskThrottle {
+    /// Bytes per second.
+    pub bandwidth: u64,
+    /// Reads and writes per second. A sync counts as three.
+    pub operation_rate: u32,
 }
 
 /// A copy of a disk's files. The default is an empty disk.
@@ -75,6 +86,7 @@ pub struct SimDisk {
 
 struct DiskState {
     config: DiskConfig,
+    throttle: Option<DiskThrottle>,
     rng: ChaCha8Rng,
     cached: Directory,
     durable: Directory,
@@ -88,10 +100,25 @@ struct DiskState {
     stalled_until_nanos: u64,
 }
 
+impl DiskState {
+    /// Queues a transfer on the device, and returns the time of its end.
+    fn occupy_device(&mut self, now_nanos: u64, byte_count: usize, operation_count: u32) -> u64 {
+        let bandwidth = self.throttle.map_or(self.config.bandwidth, |it| it.bandwidth);
+        let min_duration = self.throttle.map_or(Duration::ZERO, |throttle| {
+            Duration::from_secs(operation_count.into()) / throttle.operation_rate
+        });
+        let duration = Duration::from_secs_f64(byte_count as f64 / bandwidth as f64);
+        self.busy_until_nanos =
+            self.busy_until_nanos.max(now_nanos) + to_nanos(duration.max(min_duration));
+        self.busy_until_nanos
+    }
+}
+
 impl SimDisk {
     pub(crate) fn new(executor: Arc<Executor>, config: DiskConfig, rng: ChaCha8Rng) -> Self {
         let state = DiskState {
             config,
+            throttle: None,
             rng,
             cached: Directory::new(),
             durable: Directory::new(),
@@ -131,6 +158,11 @@ impl SimDisk {
     /// Makes each read fail that covers a byte at or after `offset`, in any file.
     pub fn set_unreadable_offset(&self, offset: Option<usize>) {
         self.state.lock().unreadable_offset = offset;
+    }
+
+    /// Limits the operations that start from now on.
+    pub fn set_throttle(&self, throttle: Option<DiskThrottle>) {
+        self.state.lock().throttle = throttle;
     }
 
     /// Makes syncs that start within `duration` from now wait until its end.
@@ -201,16 +233,19 @@ impl SimDisk {
 
     fn wait_for_transfer(&self, byte_count: usize) -> Sleep {
         let state = &mut *self.state.lock();
-        let seconds = byte_count as f64 / state.config.bandwidth as f64;
-        state.busy_until_nanos = state.busy_until_nanos.max(self.executor.now_nanos())
-            + to_nanos(Duration::from_secs_f64(seconds));
-        let latency = draw_latency(state.config.latency, &mut state.rng);
-        self.executor.sleep_until(state.busy_until_nanos + latency)
+        let end_nanos = match state.throttle {
+            Some(_) if byte_count == 0 => self.executor.now_nanos(),
+            _ => state.occupy_device(self.executor.now_nanos(), byte_count, 1),
+        };
+        self.executor.sleep_until(end_nanos + draw_latency(state.config.latency, &mut state.rng))
     }
 
     fn wait_for_sync(&self) -> Sleep {
         let state = &mut *self.state.lock();
-        let start_nanos = state.stalled_until_nanos.max(self.executor.now_nanos());
+        let mut start_nanos = state.stalled_until_nanos.max(self.executor.now_nanos());
+        if state.throttle.is_some() {
+            start_nanos = state.occupy_device(start_nanos, 0, OPERATIONS_PER_SYNC);
+        }
         let latency = draw_latency(state.config.sync_latency, &mut state.rng);
         self.executor.sleep_until(start_nanos + latency)
     }

@@ -38,7 +38,7 @@ mod store_damage;
 mod timers;
 mod transport;
 
-pub use disk::{DiskConfig, DiskImage, SimDisk};
+pub use disk::{DiskConfig, DiskImage, DiskThrottle, SimDisk};
 pub use machine::{CpuConfig, Machine, MachineConfig};
 pub use network::{Message, MessageAction, Network, NetworkConfig};
 pub use process::Process;

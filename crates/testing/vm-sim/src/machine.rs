@@ -11,6 +11,7 @@ use sandplane_lifecycle::{Handover, KeptSnapshot, VmKey};
 use sandplane_page_store::DriverInstance;
 use sandplane_runtime::Runtime;
 use sandplane_testpoint::record_coverage;
+use sandplane_throttle::LinkLimits;
 use sandplane_vm::{AgentKey, Device, VmDriver, VmError};
 
 use crate::driver::SimDriver;
@@ -111,6 +112,15 @@ impl VmMachine {
     /// Only the first costs are kept.
     pub fn set_page_costs(&self, costs: PageCosts) {
         self.environment.page_costs.get_or_init(|| costs);
+    }
+
+    /// Changes the bandwidth of [`PageCosts::disk`], if the costs are set.
+    pub fn set_disk_bandwidth(&self, bandwidth: u64) {
+        if let Some(costs) = self.environment.page_costs.get() {
+            costs
+                .disk
+                .set_limits(LinkLimits { bandwidth: Some(bandwidth), transfer_bandwidth: None });
+        }
     }
 
     /// Reports later lease extensions to `observer`. Only the first observer is kept.

@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use sandplane_vm_sim::DiskLoss;
 use sandplane_workload::file::{self, Action, FaultTarget, InvalidWorkload, Time, require};
 
 use super::Scenario;
 use super::file::{HostEffect, HostFault, MessageEffect};
+use super::scale::Scale;
 use crate::{Cluster, DiskFault, Fault, FaultKind, MessageFault, Node, inject_faults};
 
 /// Returns what `action` must be, if the simulator cannot perform it.
@@ -106,10 +108,24 @@ pub(super) async fn inject_scenario_faults(scenario: &Scenario, cluster: &Cluste
         };
         faults.push(Fault { start: fault.at.0, trigger: None, duration: fault.duration.0, kind });
     }
-    if let Some(end) = faults.iter().map(|it| it.start.saturating_add(it.duration)).max() {
-        inject_faults(cluster, &faults, end).await;
-    }
+    let injection = async {
+        if let Some(end) = faults.iter().map(|it| it.start.saturating_add(it.duration)).max() {
+            inject_faults(cluster, &faults, end).await;
+        }
+    };
+    let host_faults = scenario.settings.host_faults.iter();
+    join(injection, join_all(host_faults.map(|it| throttle_disks(scenario, cluster, it)))).await;
     futures::future::pending().await
+}
+
+/// Applies `fault` if it slows disks. The monitor is not told, so the fault excuses no violation.
+async fn throttle_disks(scenario: &Scenario, cluster: &Cluster, fault: &HostFault) {
+    let HostEffect::SlowDisk(limits) = fault.effect else { return };
+    let numbers = select_hosts(cluster, fault.first_index, fault.count.get());
+    for (delay, limits) in [(fault.at, Some(limits)), (fault.duration, None)] {
+        cluster.world().sleep(delay.0).await;
+        numbers.iter().for_each(|&it| Scale::new(scenario).set_disk_limits(cluster, it, limits));
+    }
 }
 
 fn translate_host_fault(cluster: &Cluster, fault: &HostFault) -> Vec<Fault> {
@@ -126,6 +142,7 @@ fn translate_host_fault(cluster: &Cluster, fault: &HostFault) -> Vec<Fault> {
             let kinds = numbers.into_iter().map(FaultKind::ConfirmedHostLoss);
             kinds.map(|kind| create_fault(start, end - start, kind)).collect()
         }
+        HostEffect::SlowDisk(_) => Vec::new(),
         HostEffect::Flapping(Time(period)) => {
             let destinations = cluster.list_replicas().collect();
             let kind = FaultKind::Partition { sources: hosts, destinations, is_one_way: false };

@@ -56,6 +56,7 @@ pub(super) struct Settings {
     pub(super) races: Vec<Race>,
     pub(super) undisturbed_hosts: Option<UndisturbedHosts>,
     pub(super) upgrade: Option<super::upgrade::Upgrade>,
+    pub(super) window: Option<Window>,
     pub(super) expect: BTreeMap<String, Bounds>,
     pub(super) reduced: ReducedSize,
     /// A part of the fleet that is simulated with fine pages.
@@ -77,6 +78,7 @@ impl Default for Settings {
             races: Vec::new(),
             undisturbed_hosts: None,
             upgrade: None,
+            window: None,
             expect: BTreeMap::new(),
             reduced: ReducedSize::default(),
             detailed: None,
@@ -142,6 +144,23 @@ pub(super) enum HostEffect {
     Flapping(Time),
     /// The hosts lose power, and an operator confirms that as soon as the coordinators accept it.
     ConfirmedLoss,
+    /// The hosts' disks have these limits.
+    SlowDisk(DiskLimits),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DiskLimits {
+    pub(super) bandwidth: ByteSize,
+    pub(super) operation_rate: NonZeroU32,
+}
+
+/// The part of a run that the `window_` measurements and the table of the slowest returns cover.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Window {
+    pub(super) at: Time,
+    pub(super) duration: Time,
 }
 
 /// Additional sessions on which stale evictions, resumes and collections race.
@@ -235,6 +254,9 @@ impl Scenario {
             let field = format_args!("simulation.message_fault[{index}]");
             require_within_run(&field, fault.at, fault.duration)?;
         }
+        if let Some(window) = settings.window {
+            require_within_run(&"simulation.window", window.at, window.duration)?;
+        }
         for (index, race) in settings.races.iter().enumerate() {
             require_within_run(&format_args!("simulation.race[{index}]"), race.at, race.duration)?;
             require(
@@ -271,6 +293,11 @@ impl Scenario {
                 !matches!(fault.effect, HostEffect::Flapping(it) if it.0 < MIN_FLAPPING_PERIOD),
                 format_args!("{table}.effect.flapping"),
                 format_args!("be at least {MIN_FLAPPING_PERIOD:?}"),
+            )?;
+            require(
+                !matches!(fault.effect, HostEffect::SlowDisk(it) if it.bandwidth.0 == 0),
+                format_args!("{table}.effect.slow_disk.bandwidth"),
+                "be above 0",
             )?;
         }
         validate_expectations("simulation.expect", &settings.expect)?;

@@ -94,6 +94,7 @@ impl Scenario {
                 HostEffect::Latency(_) => "slow",
                 HostEffect::Flapping(_) => "flapping",
                 HostEffect::ConfirmedLoss => "confirmed as lost",
+                HostEffect::SlowDisk(_) => "with slow disks",
             };
             let times = fault.at.0..fault.at.0 + fault.duration.0;
             intervals.extend(split_host_fault(&format!("{} hosts {effect}", fault.count), times));

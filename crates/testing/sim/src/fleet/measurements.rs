@@ -1,6 +1,6 @@
 //! What a run measured, and whether that meets the scenario's expectations.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use sandplane_lifecycle::{HostState, SessionState};
@@ -8,7 +8,7 @@ use sandplane_workload::RunProgress;
 use sandplane_workload::file::Action;
 use sandplane_workload::report::{LatencyKind, Report};
 
-use super::file::Bounds;
+use super::file::{Bounds, Window};
 use super::scale::Scale;
 use super::tail::{TimedReturn, find_tail_causes};
 use super::{Scenario, undisturbed};
@@ -89,6 +89,12 @@ const MEASUREMENTS: &[(&str, Measure)] = &[
     ("resumes", |run| Some(run.report.metrics.returns.len() as f64)),
     ("resume_p50_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.5)),
     ("resume_p99_seconds", |run| compute_seconds(&run.report.metrics.returns, 0.99)),
+    ("window_resumes", |run| Some(run.list_window_returns()?.len() as f64)),
+    ("window_resume_p50_seconds", |run| compute_seconds(&run.list_window_returns()?, 0.5)),
+    ("window_resume_p90_seconds", |run| compute_seconds(&run.list_window_returns()?, 0.9)),
+    ("window_resume_p99_seconds", |run| compute_seconds(&run.list_window_returns()?, 0.99)),
+    ("window_uploaded_gigabytes", |run| run.measure_window_gigabytes(|it| it.uploaded_bytes)),
+    ("window_downloaded_gigabytes", |run| run.measure_window_gigabytes(|it| it.downloaded_bytes)),
     ("activation_p50_seconds", |run| {
         compute_seconds(&run.report.metrics.list_restore_spans(), 0.5)
     }),
@@ -195,6 +201,19 @@ impl Run<'_> {
         Some((read(samples.last()?) - read(samples.first()?)) as f64 / 1e9)
     }
 
+    fn measure_window_gigabytes(&self, read: impl Fn(&Sample) -> u64) -> Option<f64> {
+        let window = self.scenario.get_window(self.observations)?;
+        let mut samples = self.report.metrics.samples.iter().filter(|it| window.contains(&it.time));
+        let first_bytes = read(samples.next()?);
+        Some((read(samples.next_back()?) - first_bytes) as f64 / 1e9)
+    }
+
+    fn list_window_returns(&self) -> Option<Vec<Span>> {
+        let window = self.scenario.get_window(self.observations)?;
+        let returns = self.report.metrics.returns.iter();
+        Some(returns.filter(|it| window.contains(&it.start)).copied().collect())
+    }
+
     fn read_coverage(&self, name: &str) -> Option<f64> {
         Some(self.report.coverage.get(name).copied().unwrap_or(0) as f64)
     }
@@ -260,8 +279,11 @@ impl Scenario {
             start: observations.start + measured.start,
             latency: measured.latency.unwrap_or(self.workload.client.request_timeout.0),
         };
-        let returns: Vec<_> = observations.load.returns.iter().map(to_timed).collect();
+        let mut returns: Vec<_> = observations.load.returns.iter().map(to_timed).collect();
         report.fault_intervals = self.summarize_intervals(&returns, observations.start);
+        if let Some(window) = self.get_window(&observations) {
+            returns.retain(|it| window.contains(&it.start));
+        }
         report.tail_causes = find_tail_causes(&returns, &report.metrics.restores);
         let run = Run { scenario: self, observations: &observations, report };
         let figures = MEASUREMENTS.iter().map(|(name, measure)| (name.to_string(), measure(&run)));
@@ -308,6 +330,12 @@ impl Scenario {
             };
             add_violation("expectation_not_met", message);
         }
+    }
+
+    /// Returns `simulation.window` in simulated time.
+    fn get_window(&self, observations: &Observations) -> Option<Range<Duration>> {
+        let Window { at, duration } = self.settings.window?;
+        Some(observations.start + at.0..observations.start + at.0 + duration.0)
     }
 
     /// A miss counts as `request_timeout`, which is a lower bound of its latency.

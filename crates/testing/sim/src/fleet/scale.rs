@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use sandplane_lifecycle::{Capacity, CheckpointPolicy, VmSize};
 use sandplane_runtime_sim::{
-    CpuConfig, DiskConfig, MachineConfig, NetworkConfig, StoreConfig, StoreTransfer, TransferCost,
+    CpuConfig, DiskConfig, DiskThrottle, MachineConfig, NetworkConfig, StoreConfig, StoreTransfer,
+    TransferCost,
 };
 use sandplane_snapshot::EngineConfig;
 use sandplane_throttle::{ByteSize, Link, LinkLimits, RequestKind, StoreProfile};
@@ -17,8 +18,9 @@ use sandplane_workload::DataScale;
 use sandplane_workload::file::{COORDINATOR_COUNT, Content};
 
 use super::Scenario;
+use super::file::DiskLimits;
 use super::store_costs::{MAX_SEQUENTIAL_BYTES, PackCostModel, count_full_bytes};
-use crate::{Cluster, ClusterConfig};
+use crate::{Cluster, ClusterConfig, Node};
 
 /// The largest `bytes_per_page` of fine pages.
 pub(super) const MAX_FINE_PAGE_BYTES: u64 = 128 << 10;
@@ -258,6 +260,23 @@ impl<'a> Scale<'a> {
             let delay = if is_urgent { latency.sample(&mut rng) } else { Duration::ZERO };
             TransferCost { delay, ..TransferCost::from_bytes(0) }
         });
+    }
+
+    /// Applies `limits` to the cache of host `number` and, separately, to the disks of its VMs.
+    pub(super) fn set_disk_limits(
+        self,
+        cluster: &Cluster,
+        number: usize,
+        limits: Option<DiskLimits>,
+    ) {
+        let throttle = limits.map(|DiskLimits { bandwidth, operation_rate }| DiskThrottle {
+            bandwidth: self.to_stored_bytes(bandwidth.0).max(1),
+            operation_rate: operation_rate.get(),
+        });
+        cluster.get_machine(Node::Host(number)).disk().set_throttle(throttle);
+        let bandwidth =
+            limits.map_or(self.scenario.workload.host.disk_bandwidth, |it| it.bandwidth);
+        cluster.get_vms(number).set_disk_bandwidth(bandwidth.0);
     }
 
     /// Charges each host's disk and VMs for the pages of their restores and uploads.
