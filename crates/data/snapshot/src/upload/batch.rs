@@ -179,7 +179,7 @@ impl Upload<'_> {
                     self.operation.wait_for_retry(backoff, &key, &error).await?;
                 }
                 _ => {
-                    permit.record_success(data.len(), engine.runtime.now() - start_time);
+                    permit.record_success(data.len(), start_time, engine.runtime.now());
                     self.operation.record_progress();
                     return Ok(true);
                 }

@@ -28,14 +28,21 @@ const PERIOD_GROWTH_PERCENT: u64 = 20;
 const SMALL_PACK_DIVISOR: u64 = 8;
 /// Small packs are merged when a snapshot inherits more than this many.
 const MAX_SMALL_PACKS: usize = 32;
+/// The same limit while uploads have a backlog.
+const BACKLOG_MAX_SMALL_PACKS: usize = 4 * MAX_SMALL_PACKS;
 
 /// Returns whether the pack by itself exceeds [`MAX_STORED_PERCENT`].
 pub(super) fn is_sparse(source: &PackPages) -> bool {
     source.pack.layout.pages.len() * 100 > source.pages.len() * MAX_STORED_PERCENT
 }
 
+/// While uploads have a backlog, they copy only what [`MAX_STORED_PERCENT`] requires.
+fn has_backlog(engine: &Shared) -> bool {
+    engine.upload_scheduler.has_backlog(engine.runtime.now())
+}
+
 fn get_max_stored_percent(engine: &Shared) -> u64 {
-    match engine.cache.as_ref().is_some_and(|cache| cache.has_shortage()) {
+    match engine.cache.as_ref().is_some_and(|cache| cache.has_shortage()) && !has_backlog(engine) {
         true => SHORTAGE_STORED_PERCENT,
         false => MAX_STORED_PERCENT,
     }
@@ -94,7 +101,12 @@ impl Upload<'_> {
         let earned_credit = new_count * u64::from(config.copy_percent) / 100;
         history.copy_credit = history.copy_credit.saturating_add_unsigned(earned_credit);
         let uncompacted_packs = packs.clone();
-        let mut sources = self.select_working_set_packs(packs, working_set, history.copy_credit);
+        let mut copy_credit = history.copy_credit;
+        if has_backlog(self.operation.engine) {
+            record_coverage("snapshot_copies_postponed");
+            copy_credit = i64::MIN;
+        }
+        let mut sources = self.select_working_set_packs(packs, working_set, copy_credit);
         for victim in self.take_victims(packs) {
             record_coverage("snapshot_packs_compacted");
             sources.push(victim);
@@ -178,7 +190,11 @@ impl Upload<'_> {
 
         let config = &self.operation.engine.config;
         let is_small = |source: &PackPages| is_candidate(source) && is_small(source, config);
-        if packs.iter().filter(|source| is_small(source)).count() > MAX_SMALL_PACKS {
+        let max_count = match has_backlog(self.operation.engine) {
+            true => BACKLOG_MAX_SMALL_PACKS,
+            false => MAX_SMALL_PACKS,
+        };
+        if packs.iter().filter(|source| is_small(source)).count() > max_count {
             victims.extend(packs.extract_if(.., |source| is_small(source)));
         }
         victims

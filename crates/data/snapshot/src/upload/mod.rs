@@ -1,6 +1,7 @@
 //! Uploads: packs, then the manifest, then a check that the store holds everything it names.
 
 mod access_log;
+mod backlog;
 mod base;
 mod batch;
 mod compaction;

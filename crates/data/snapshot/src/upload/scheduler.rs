@@ -7,13 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_lifecycle::UploadPriority;
+use sandplane_runtime::Instant;
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Notify;
 
+use super::backlog::Backlog;
 use super::handle::UploadHandle;
 use super::window::Window;
 use crate::{EngineConfig, UploadOrder};
@@ -34,6 +35,7 @@ struct State {
     capacity_bytes: u64,
     used_bytes: u64,
     window: Window,
+    backlog: Backlog,
     /// Permits that hold a slot of the window.
     request_count: u32,
     /// Every permit that waits or was granted, by id.
@@ -82,6 +84,7 @@ impl UploadScheduler {
             capacity_bytes,
             used_bytes: 0,
             window: Window::new(config.max_requests),
+            backlog: Backlog::default(),
             request_count: 0,
             permits: BTreeMap::new(),
             queue: Vec::new(),
@@ -93,6 +96,11 @@ impl UploadScheduler {
 
     pub(crate) fn get_window_size(&self) -> u32 {
         self.state.lock().window.get_limit(UploadPriority::default())
+    }
+
+    /// Returns whether uploads have recently queued in the store.
+    pub(super) fn has_backlog(&self, now: Instant) -> bool {
+        self.state.lock().backlog.is_present(now)
     }
 
     pub(super) fn add_upload(&self, handle: UploadHandle) -> QueuedUpload {
@@ -283,8 +291,9 @@ impl Permit {
     }
 
     /// Records a successful PUT of `length` bytes.
-    pub(super) fn record_success(self, length: usize, duration: Duration) {
-        let mut state = self.scheduler.state.lock();
+    pub(super) fn record_success(self, length: usize, start: Instant, end: Instant) {
+        let (mut state, duration) = (self.scheduler.state.lock(), end - start);
+        state.backlog.record_put(length, duration, end);
         let request_count = state.request_count;
         state.window.record_success(self.generation, length, duration, request_count);
     }

@@ -19,6 +19,15 @@ const MIN_CONGESTED_SIZE: u32 = 4;
 /// Urgent uploads may use this many times the window, and background uploads this fraction of it.
 const PRIORITY_FACTOR: u32 = 4;
 
+/// Returns the binary logarithm of a PUT's `length`, up to 31.
+pub(super) fn get_length_class(length: usize) -> usize {
+    length.max(1).ilog2().min(31) as usize
+}
+
+pub(super) fn is_put_slow(duration: Duration, baseline: Duration) -> bool {
+    duration > MIN_SLOW_PUT_DURATION.max(baseline * SLOW_PUT_FACTOR)
+}
+
 /// Grows by one with each fast PUT, and halves at most once for each round of failed or slow ones.
 ///
 /// The store shares its bandwidth among connections, so hosts with small windows leave most of it
@@ -73,10 +82,9 @@ impl Window {
         duration: Duration,
         request_count: u32,
     ) {
-        let baseline = &mut self.baselines[length.max(1).ilog2().min(31) as usize];
+        let baseline = &mut self.baselines[get_length_class(length)];
         *baseline = duration.min(baseline.saturating_add(duration / BASELINE_DECAY_DIVISOR));
-        let is_slow = duration > MIN_SLOW_PUT_DURATION.max(*baseline * SLOW_PUT_FACTOR);
-        if is_slow && self.size >= MIN_CONGESTED_SIZE {
+        if is_put_slow(duration, *baseline) && self.size >= MIN_CONGESTED_SIZE {
             self.decrease(generation, (self.size.min(request_count) / 2).max(MIN_CONGESTED_SIZE));
         } else if self.size < INITIAL_SIZE || request_count >= self.size / 2 {
             // A window that is mostly unused has not been shown to be safe.

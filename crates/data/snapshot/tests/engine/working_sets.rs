@@ -1,5 +1,7 @@
 //! Which pages a snapshot stores for the first round of a resume, and what that costs.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::RngExt;
 use sandplane_lifecycle::SnapshotRef;
@@ -8,6 +10,7 @@ use sandplane_vm::{AccessedPages, Device, RoaringBitmap};
 
 use crate::fixture::{Fixture, PACK_BYTES, Session, create_config, run_test};
 use crate::model::{DEVICE_PAGES, PAGE_BYTES};
+use crate::store::{Fault, Method};
 
 const SLACK_PAGES: u64 = 8;
 
@@ -127,6 +130,34 @@ fn first_answer_and_last_write_are_stored_together_and_copied_once() {
             assert_eq!(sandbox.get_copied_bytes(), 64 * PAGE_BYTES as u64);
         }
     });
+}
+
+#[test]
+fn working_set_is_copied_only_after_a_backlog_of_uploads_has_ended() {
+    for (slow_put_count, has_backlog) in [(1, false), (2, true)] {
+        run_test(0, async |fixture| {
+            let mut sandbox = Sandbox::create(&fixture);
+            sandbox.write(500);
+            sandbox.save().await;
+            sandbox.write(500);
+            sandbox.save().await;
+            let delay = Fault::Delay(Duration::from_secs(2));
+            fixture.store.set_faults(move |method, _| (method == Method::Put).then_some(delay));
+            for _ in 0..slow_put_count {
+                sandbox.write(500);
+                sandbox.save().await;
+            }
+            fixture.store.clear_faults();
+            let (first_answer, previous_bytes) =
+                (create_scattered_pages(), sandbox.get_copied_bytes());
+            sandbox.resume(&first_answer);
+            sandbox.save().await;
+            assert_eq!(sandbox.get_copied_bytes() == previous_bytes, has_backlog);
+            fixture.runtime.sleep(Duration::from_secs(30)).await;
+            sandbox.save().await;
+            sandbox.check_working_set(&first_answer);
+        });
+    }
 }
 
 #[test]
