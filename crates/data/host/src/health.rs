@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join, select_ok};
 use parking_lot::Mutex;
-use sandplane_lifecycle::{HostFaults, HostHealth, StoreId};
+use sandplane_lifecycle::{HostFaults, HostHealth, SessionId, StoreId, VmId};
 use sandplane_protocol::node::ProbeHost;
 use sandplane_runtime::{Disk, Instant, Runtime, StoreError};
 use sandplane_snapshot::ObjectCache;
 use tokio::sync::Notify;
 
+use crate::disk_probe::{DISK_TIMEOUT, DiskProbe};
 use crate::host::Host;
 use crate::write_access::WriteAccess;
 
@@ -23,9 +23,6 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 const MARKER_READ_COUNT: usize = 2;
 /// The disk is full with less than this available. The cache has given way long before.
 const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
-/// The disk is stalled if a write and sync of [`DISK_PROBE_FILE`] takes longer than this.
-const DISK_TIMEOUT: Duration = Duration::from_secs(3);
-const DISK_PROBE_FILE: &str = "write-probe";
 /// A restore is stalled if it has open driver operations, and none has ended for this long.
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a probe waits for the assignment of the VM that it names.
@@ -43,8 +40,7 @@ pub(crate) struct HealthMonitor {
     /// The cache's directory, which shares its file system with the VMs.
     disk: Arc<dyn Disk>,
     cache: Arc<ObjectCache>,
-    /// The start of the disk probe that has not ended.
-    disk_probe_start: Arc<Mutex<Option<Instant>>>,
+    disk_probe: DiskProbe,
     pub(crate) write_access: Arc<WriteAccess>,
     /// When and for which store id a replica confirmed a miss, unless a challenge was found since.
     challenge_missed_at: Mutex<Option<(Instant, StoreId)>>,
@@ -57,51 +53,18 @@ impl HealthMonitor {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
         cache: Arc<ObjectCache>,
+        disk_probe: DiskProbe,
         write_access: Arc<WriteAccess>,
     ) -> Self {
         Self {
             disk,
             cache,
-            disk_probe_start: Arc::default(),
+            disk_probe,
             write_access,
             challenge_missed_at: Mutex::default(),
             challenge_signal: Notify::new(),
             faults: Mutex::default(),
         }
-    }
-
-    /// Starts a write to the disk, unless one is open: each that blocks occupies a thread.
-    fn start_disk_probe(&self, runtime: &Runtime) {
-        let (disk, start) = (self.disk.clone(), self.disk_probe_start.clone());
-        let mut open_start = self.disk_probe_start.lock();
-        if open_start.is_some() {
-            return;
-        }
-        *open_start = Some(runtime.now());
-        drop(open_start);
-        runtime.spawn_detached(async move {
-            let write = async {
-                let file = disk.open(DISK_PROBE_FILE).await?;
-                file.write_at(0, Bytes::from_static(b"\n")).await?;
-                file.sync().await
-            };
-            // A disk that returns errors fails its restores, which replaces them.
-            write.await.ok();
-            *start.lock() = None;
-        });
-    }
-
-    /// Waits until the open disk probe has ended or counts as stalled.
-    async fn wait_for_disk_probe(&self, runtime: &Runtime) {
-        let Some(start) = *self.disk_probe_start.lock() else { return };
-        while *self.disk_probe_start.lock() == Some(start) && runtime.now() - start <= DISK_TIMEOUT
-        {
-            runtime.sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    fn is_disk_stalled(&self, now: Instant) -> bool {
-        self.disk_probe_start.lock().is_some_and(|start| now - start > DISK_TIMEOUT)
     }
 
     /// A miss under an earlier id does not count: a copy lacks the marker of `store_id`.
@@ -174,13 +137,27 @@ impl Host {
         Some(space.available_bytes.saturating_add(evictable_bytes))
     }
 
-    /// Answers a `ProbeHost`.
+    /// Answers a `ProbeHost`. A slow disk shows only here and not in heartbeats, so the leader records it
+    /// only after a restore was overdue while another host had no fault.
     pub(crate) async fn answer_probe(&self, probe: ProbeHost) -> HostFaults {
-        self.health_monitor.start_disk_probe(&self.runtime);
+        let disk_probe = &self.health_monitor.disk_probe;
+        disk_probe.start_probe();
         if probe.awaits_disk {
-            self.health_monitor.wait_for_disk_probe(&self.runtime).await;
+            disk_probe.wait_for_verdict().await;
         }
-        let Some(key) = probe.restoring_vm else { return self.check_placement_health().await };
+        let concerns_disk = probe.awaits_disk || probe.restoring_vm.is_some();
+        let faults = match probe.restoring_vm {
+            Some(key) => self.check_restore_health(key).await,
+            None => self.check_placement_health().await,
+        };
+        match concerns_disk && disk_probe.is_slow() {
+            true => faults | HostHealth::DiskStalled.into(),
+            false => faults,
+        }
+    }
+
+    /// Checks whether the host can complete the restore of VM `key`.
+    async fn check_restore_health(&self, key: (SessionId, VmId)) -> HostFaults {
         let find_slot = async {
             loop {
                 if let Some(slot) = self.state.lock().vms.get(&key) {
@@ -231,7 +208,7 @@ impl Host {
             (HostHealth::StoreUnreachable, is_store_unreachable),
             (HostHealth::WriteDenied, is_denied),
             // A write to a full disk can block too.
-            (HostHealth::DiskStalled, !is_disk_full && monitor.is_disk_stalled(now)),
+            (HostHealth::DiskStalled, !is_disk_full && monitor.disk_probe.is_stalled()),
             (HostHealth::DiskFull, is_disk_full),
         ];
         let faults = findings
@@ -258,6 +235,7 @@ pub(crate) async fn watch_health(host: Arc<Host>) {
     loop {
         let before = host.engine.stats();
         host.runtime.sleep(WATCH_INTERVAL).await;
+        host.health_monitor.disk_probe.start_recovery_probe();
         let after = host.engine.stats();
         let has_progress = after.downloaded_bytes > before.downloaded_bytes
             || after.uploaded_bytes > before.uploaded_bytes;

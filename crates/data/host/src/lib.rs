@@ -7,6 +7,7 @@
 
 mod cache_purge;
 mod coordinator;
+mod disk_probe;
 mod event_stream;
 mod health;
 mod host;
@@ -186,8 +187,14 @@ async fn run_agent(
     let store = Arc::new(write_access::WriteAccess::new(store, runtime.clone()));
     let cache = ObjectCache::open_pinned(runtime.clone(), cache_disk.clone(), config.cache_bytes);
     let (cache, cache_pin) = cache.await;
+    let disk_probe = disk_probe::DiskProbe::new(
+        runtime.clone(),
+        cache_disk.clone(),
+        cache.clone(),
+        config.snapshot.pack_bytes,
+    );
     let health_monitor =
-        health::HealthMonitor::new(cache_disk.clone(), cache.clone(), store.clone());
+        health::HealthMonitor::new(cache_disk.clone(), cache.clone(), disk_probe, store.clone());
     let read_position = log_position::read_log_position(&*data_disk);
     let position = runtime.timeout(log_position::READ_TIMEOUT, read_position).await;
     let position = position.unwrap_or_else(|_| Err(std::io::ErrorKind::TimedOut.into()));

@@ -10,6 +10,7 @@ use crate::format::keys::KeySpace;
 use crate::io::IoScheduler;
 use crate::marker::StoreBinding;
 use crate::peer_server::ServedSnapshots;
+use crate::read::CacheHedging;
 use crate::restore::TemplateTable;
 use crate::store::escaping::EscapingStore;
 use crate::store::hedging::ReadHedging;
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub(crate) upload_scheduler: Arc<UploadScheduler>,
     pub(crate) io: IoScheduler,
     pub(crate) hedging: ReadHedging,
+    pub(crate) cache_hedging: CacheHedging,
     pub(crate) cache: Option<Arc<ObjectCache>>,
     pub(crate) suspect_objects: SuspectObjects,
     /// The objects that have stayed unreadable while the store answered, each with the latest such
@@ -74,6 +76,7 @@ impl SnapshotEngine {
             store_binding: StoreBinding::default(),
             upload_scheduler: UploadScheduler::new(&config),
             hedging: ReadHedging::new(config.hedge_percent),
+            cache_hedging: CacheHedging::default(),
             cache,
             suspect_objects: SuspectObjects::default(),
             unreadable_objects: SuspectObjects::default(),

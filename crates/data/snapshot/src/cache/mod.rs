@@ -6,6 +6,7 @@
 
 mod durable_pins;
 mod index;
+mod latency;
 mod names;
 mod pins;
 mod removal;
@@ -29,6 +30,7 @@ pub use self::durable_pins::DurablePin;
 pub(crate) use self::durable_pins::{FileVersion, PinState};
 pub(crate) use self::index::EvictionSignal;
 use self::index::Index;
+use self::latency::LatencyLog;
 use self::names::FILE_EXTENSION;
 pub use self::names::format_cache_file_name;
 pub use self::pins::CachePin;
@@ -52,6 +54,7 @@ pub struct ObjectCache {
     index: Mutex<Index>,
     pending_writes: Arc<Semaphore>,
     bulk_disk_slots: DiskSlots,
+    latency_log: LatencyLog,
     /// Held from measuring the free space until the evicted files are removed.
     space_check: tokio::sync::Mutex<()>,
     /// The size that the free space allowed at its last measurement.
@@ -88,6 +91,7 @@ impl ObjectCache {
         let cache = Self {
             bulk_disk_slots: DiskSlots::new(runtime.clone(), MAX_BULK_DISK_OPERATIONS),
             index: Index::new(runtime.clone()).into(),
+            latency_log: LatencyLog::new(runtime.clone()),
             runtime,
             disk,
             capacity_bytes,
@@ -150,7 +154,8 @@ impl ObjectCache {
             Some(self.bulk_disk_slots.acquire(class, 1).await)
         };
         let length = (range.end - range.start) as usize;
-        let data = self.disk.read_file_at(&name, range.start, length).await;
+        let read = self.disk.read_file_at(&name, range.start, length);
+        let data = self.latency_log.measure_operation(read).await;
         // The read may have created a file that was evicted meanwhile.
         self.remove_file(&name).await.and(data).ok()
     }

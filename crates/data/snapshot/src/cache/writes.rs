@@ -101,7 +101,8 @@ impl ObjectCache {
             return Ok(false);
         }
         if is_indexed() {
-            self.open_file(name).await?.write_at(offset, data).await?;
+            let write = async { self.open_file(name).await?.write_at(offset, data).await };
+            self.latency_log.measure_operation(write).await?;
         }
         Ok(is_indexed())
     }

@@ -9,6 +9,7 @@ mod class;
 mod congestion;
 mod disk;
 mod downloads;
+mod fault_limit;
 mod semaphore;
 mod signal;
 mod window;

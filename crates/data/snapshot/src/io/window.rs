@@ -6,12 +6,15 @@ use parking_lot::Mutex;
 use sandplane_runtime::{Instant, Runtime};
 
 use super::congestion::{CongestionWindow, MAX_REQUEST_INTERVAL, RESTART_SIZE, ReadSample};
+use super::fault_limit::FaultLimit;
 use super::{IoClass, Permit, PrioritySemaphore};
 use crate::EngineConfig;
 
 /// A read of twice `range_bytes` or more is charged this many units. A smaller one spends most of
 /// its time waiting for the first byte, and is charged in proportion.
 const UNITS_PER_READ: u64 = 8;
+/// Limit on a queue's pause while slow faults limit the window.
+const MAX_FAULT_PAUSE: Duration = Duration::from_secs(8);
 
 /// The queue in which a bulk read waits. A read never waits for those of the other queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +50,7 @@ pub(crate) struct BulkWindow {
 
 struct State {
     congestion: CongestionWindow,
+    fault_limit: FaultLimit,
     /// The earliest start of each queue's next read.
     next_starts: [Instant; 2],
     /// Number of [`BulkSlot`]s.
@@ -68,8 +72,12 @@ pub(crate) struct BulkSlot<'a> {
 pub(crate) struct WorkingSetGuard<'a>(&'a BulkWindow);
 
 impl State {
-    fn compute_units(&self, queue: BulkQueue) -> f64 {
-        self.congestion.get_size() * queue.get_weight() * UNITS_PER_READ as f64
+    fn compute_size(&self, now: Instant) -> f64 {
+        self.congestion.get_size().min(self.fault_limit.compute_limit(now).unwrap_or(f64::MAX))
+    }
+
+    fn compute_units(&self, queue: BulkQueue, now: Instant) -> f64 {
+        self.compute_size(now) * queue.get_weight() * UNITS_PER_READ as f64
     }
 }
 
@@ -77,6 +85,7 @@ impl BulkWindow {
     pub(super) fn new(runtime: Runtime, config: &EngineConfig) -> Self {
         let state = State {
             congestion: CongestionWindow::new(config.max_requests),
+            fault_limit: FaultLimit::default(),
             next_starts: Default::default(),
             slot_count: 0,
             working_set_read_count: 0,
@@ -98,7 +107,7 @@ impl BulkWindow {
         let output = change(&mut state);
         let max_units = if state.working_set_read_count > 0 { UNITS_PER_READ } else { u64::MAX };
         for queue in BulkQueue::ALL {
-            let units = max_units.min(state.compute_units(queue) as u64);
+            let units = max_units.min(state.compute_units(queue, self.runtime.now()) as u64);
             self.queues[queue as usize].set_capacity(units);
         }
         output
@@ -106,7 +115,7 @@ impl BulkWindow {
 
     /// Returns the number of full-size reads that the background queue may have in flight.
     pub(crate) fn get_size(&self) -> f64 {
-        self.state.lock().congestion.get_size()
+        self.state.lock().compute_size(self.runtime.now())
     }
 
     /// Estimates the stored bytes that the host can download in the time until a first byte,
@@ -176,7 +185,9 @@ impl BulkWindow {
 
     /// Records a successful GET of `class`.
     pub(crate) fn record_read(&self, class: IoClass, sample: ReadSample) {
-        if class.is_bulk() {
+        if class == IoClass::Fault {
+            self.update_state(|state| state.fault_limit.record_fault(sample));
+        } else if class.is_bulk() {
             let is_limited = self.queues.iter().any(PrioritySemaphore::has_waiters);
             self.state.lock().congestion.record_accepted_read(sample);
             self.update_state(|state| match sample.length < self.range_bytes {
@@ -198,10 +209,12 @@ impl Drop for BulkSlot<'_> {
         let (now, state) = (self.window.runtime.now(), &mut *self.window.state.lock());
         state.slot_count -= 1;
         state.congestion.record_activity(now, false);
-        let excess = self.units as f64 / state.compute_units(self.queue) - 1.0;
+        let excess = self.units as f64 / state.compute_units(self.queue, now) - 1.0;
         if let Some(started_at) = self.started_at.filter(|_| excess > 0.0) {
             let pause = Duration::try_from_secs_f64((now - started_at).as_secs_f64() * excess);
-            let pause = pause.map_or(MAX_REQUEST_INTERVAL, |pause| pause.min(MAX_REQUEST_INTERVAL));
+            let is_fault_limited = state.compute_size(now) < state.congestion.get_size();
+            let max_pause = if is_fault_limited { MAX_FAULT_PAUSE } else { MAX_REQUEST_INTERVAL };
+            let pause = pause.map_or(max_pause, |pause| pause.min(max_pause));
             let next_start = &mut state.next_starts[self.queue as usize];
             *next_start = (now + pause).max(*next_start);
         }

@@ -1,6 +1,7 @@
 //! Verified reads of a byte range: from the cache, a peer or the store, whichever first has a valid copy.
 
 mod cache;
+mod cache_hedging;
 mod peer;
 mod store;
 
@@ -12,6 +13,7 @@ use sandplane_lifecycle::SnapshotOrigin;
 use sandplane_runtime::CpuWork;
 
 use self::cache::CacheSource;
+pub(crate) use self::cache_hedging::CacheHedging;
 pub use self::peer::{Peer, PeerClient};
 use crate::RestoreError;
 use crate::format::{FormatError, Hash, hash_bytes};
@@ -94,7 +96,12 @@ impl Operation<'_> {
             let result = self.decode_download(target, data, reservation, decode).await;
             return result.inspect_err(|_| self.record_invalid_read(&target.key)).ok();
         }
-        self.read_copy(&CacheSource::new(self)?, target, decode).await
+        let source = CacheSource::new(self)?;
+        match self.read_copy(&source, target, decode).await {
+            // The store's bytes were wrong, and the cache may have the only intact copy.
+            None if source.has_store_bytes() => self.read_copy(&source, target, decode).await,
+            output => output,
+        }
     }
 
     /// Reads and decodes `target` from `source`. A failure is only a miss.

@@ -10,7 +10,7 @@ use sandplane_runtime::{HedgeConfig, HedgePolicy, HedgedCall, ObjectBody, StoreE
 use sandplane_testpoint::record_coverage;
 
 use crate::engine::Shared;
-use crate::io::IoClass;
+use crate::io::{IoClass, ReadSample};
 use crate::store::requests::Operation;
 
 /// The slower request of a read below this fraction of `range_bytes` completes, which keeps its
@@ -72,7 +72,9 @@ impl Operation<'_> {
         let Shared { runtime, store, io, hedging, .. } = self.engine;
         let _guard =
             (self.class == IoClass::WorkingSet).then(|| io.window.start_working_set_read());
+        let started_at = runtime.now();
         let mut body = Some(self.wait_for_first_byte(key, &range).await?);
+        let first_byte_at = runtime.now();
         let mut call = HedgedCall::new(runtime, &hedging.body, 1);
         let start_attempt = |_| match body.take() {
             Some(body) => body,
@@ -81,10 +83,14 @@ impl Operation<'_> {
                 store.get(key, Some(range.clone()))
             }
         };
-        match call.wait_for_result(start_attempt).await.1 {
+        let data = match call.wait_for_result(start_attempt).await.1 {
             Err(error) => call.wait_for_open_attempt().await.map_or(Err(error), |(_, it)| it),
             data => data,
-        }
+        }?;
+        let (length, ended_at) = (data.len() as u64, runtime.now());
+        io.window
+            .record_read(self.class, ReadSample { length, started_at, first_byte_at, ended_at });
+        Ok(data)
     }
 
     async fn wait_for_first_byte(

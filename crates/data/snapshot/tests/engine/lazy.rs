@@ -4,6 +4,7 @@ mod deferral;
 mod disk_space;
 mod io_scheduler;
 mod rewrites;
+mod slow_disk;
 mod templates;
 mod tiers;
 

@@ -29,6 +29,7 @@ mod restarts;
 mod saving;
 mod script;
 mod sizes;
+mod slow_disks;
 mod unsaved_age;
 mod upgrades;
 mod uploads;

@@ -282,6 +282,33 @@ fn window_recovers_on_a_store_that_stays_slower() {
 }
 
 #[test]
+fn background_loads_yield_to_faults_on_a_link_of_two_connections_and_still_end() {
+    run_fleet_test(async |fleet| {
+        let hosts = fleet.add_hosts(16);
+        let measure_faults = async |host: &TestHost| {
+            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            let started_at = fleet.runtime.now();
+            for page in (0..DEVICE_PAGES).step_by(16) {
+                loader.serve_fault(PageFault { device: Device::Disk, page }).await.unwrap();
+            }
+            fleet.runtime.now() - started_at
+        };
+        let measure_all_faults =
+            async || join_all(hosts.iter().map(measure_faults)).await.into_iter().sum::<Duration>();
+        measure_all_faults().await;
+        fleet.limit_store(2.0);
+        let time_alone = measure_all_faults().await;
+        let loads = join_all(hosts.iter().map(|host| host.start_loads(2))).await;
+        measure_all_faults().await;
+        let time = measure_all_faults().await;
+        assert!(time < time_alone.mul_f64(1.5), "{time:?} against {time_alone:?}");
+        // The link needs 37 s for these loads.
+        let load_time = fleet.measure_time(join_all(loads.into_iter().flatten())).await;
+        assert!(load_time < 75 * SECOND, "{load_time:?}");
+    });
+}
+
+#[test]
 fn bulk_reads_back_off_under_a_request_limit_and_recover_without_it() {
     run_fleet_test(async |fleet| {
         let hosts = fleet.add_hosts(4);
