@@ -26,4 +26,19 @@ eviction cost one resume. No seed of `swarm` set an expiry. R42 replaced it: the
 A first version counted an update of the policy as activity. `swarm` refused it in 8 of 300 seeds, since an eviction that the host had accepted then
 followed that activity. It was not needed: the host checks its contact again when it closes admission.
 
-Still assumed: a majority of the wall clocks is right (a step that the leader sees shortens no timeout), and an interruption below two heartbeat intervals (hosts) or 3 s (replicas) only delays requests.
+## Evidence of usability
+
+Testers then deleted sessions in six more ways. Each time the absence of a recorded fault had counted as evidence, and faults are recorded late or never. A deletion now needs checks that have succeeded. The options were compared by reasoning.
+
+| Evidence | Check | Rejected |
+|---|---|---|
+| A resume could succeed | While anything is due to expire, each replica reads from a quorum twice a second and from the store once a second, and the state has a healthy host | The replicas' existing check of the store, whose interval is longer than many retentions |
+| The outage is not just too recent for the state | A host answers at its URL just before each round of deletions | Waiting for `suspect_timeout` after each expiry, which every sandbox would show as paused |
+| The binding worked | The leader probes each host that counts a deleting timeout every 2 s, 256 at a time | One probe before the deletion, which misses an outage that has just ended |
+| No request has failed | One layer sees each 429 and 503 for a session's path, and a background task postpones that session | Counting a refusal as an outage: a cluster with daily overload would never end a long timeout |
+| Clients could retry | No deletion for 3 s after any failed check or election, or for two heartbeat intervals after a late grant | Restarting the whole period, which one late heartbeat a day would keep from ending |
+
+A first version trusted the leader's own readiness. It deleted a session in one of three seeds of a pause of both followers for 2 s, which that leader did not notice.
+
+Still assumed: a majority of the wall clocks is right (a step that the leader sees shortens no timeout), and an interruption between two checks only delays requests. A request that a router or an adapter refuses by itself postpones nothing,
+and a new leader does not know the former one's probes. A session that is drained before the switch to version 6 is kept until its next resume: those rules record nothing for an evict call on an `idle` session, so it may have been paused.

@@ -5,7 +5,6 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 | Subject | Gap |
 |---|---|
 | Keys | A recovery that abandons a bucket revives the keys that were revoked in it, outside a region. An E2B sandbox's tokens outlive the key that created it. |
-| Expiry | Interruptions under two heartbeat intervals of a host, or 3 s of the replicas, count as idle. A resume that admission refuses postpones nothing. A session that is drained before the switch to version 6 is never deleted. |
 | Unsaved work | Checkpoints wait for the coordinators: a partition of 75 s cost 62 s of writes. Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
 | Speed | In the reduced congested roll, the p99 of cached resumes rose from 0.27 s to 59 s with the new checkpoint schedule (one seed, not traced). Missed resumes fell from 235 to 218. The reduced idle wave takes 16.6 s instead of 12.1 s. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. |

@@ -1,6 +1,6 @@
-# Undoing the upgrade deletes a session whose timeout was extended with 200 (open)
+# Undoing the upgrade deletes a session whose timeout was extended with 200
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/former_leader_deletes_extended_session`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/former_leader_deletes_extended_session`, showed it.
 
 **Harm:** data loss. The session was deleted 1 s after its idle timeout was set to 3600 s.
 
@@ -12,4 +12,6 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/core/lifecycle/src/cluster/session/expiry.rs:223` suspends deletions, while `session/timeout.rs:82` still writes the mark. `set_idle_timeout` (`session/transitions.rs:120`) leaves it, and the old leader acts on it at once.
 
-**Fix:** before the switch, clear the mark with `UpdateExpiryPolicy` (off, then on) before confirming the extension, or refuse the extension with 409, which the case accepts.
+**Fix:** as for [an evict call](upgrade-ignores-pause-of-timed-out-session.md). A refusal would have failed E2B's `connect`. The cost is that the session stays until its next resume.
+
+**Tests:** the case; `orderings/expiry.rs`, `evict_call_or_extension_before_the_switch_clears_the_mark_of_a_timeout`.

@@ -1,6 +1,6 @@
-# A retention ends during an outage of all hosts, or of the store (open)
+# A retention ends during an outage of all hosts, or of the store
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/retention_ends_while_no_resume_can_succeed`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/retention_ends_while_no_resume_can_succeed`, showed it.
 
 **Harm:** data loss. The session is deleted during the outage, after a whole retention in which it could not be resumed.
 
@@ -12,4 +12,6 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/control/coordinator/src/controllers/availability.rs:80` counts the cluster as serving whenever it can commit.
 
-**Fix:** also require an available host, and a store that the leader has reached recently.
+**Fix:** the cluster [serves](../expiry.md#evidence-of-usability) only with a quorum read, a read of the store and a healthy host, and a host must answer just before the deletion.
+
+**Tests:** the case; `orderings/expiry.rs`, `outage_of_all_hosts_or_of_the_store_ends_no_retention`.

@@ -1,6 +1,6 @@
-# The switch ends a retention although its client kept trying to resume (open)
+# The switch ends a retention although its client kept trying to resume
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/upgrade_expires_session_of_refused_resumes`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/upgrade_expires_session_of_refused_resumes`, showed it.
 
 **Harm:** data loss. The client gets six 503s, the first before `expires_at`, and then 410.
 
@@ -12,4 +12,6 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/control/coordinator/src/controllers/expiry.rs:114` cannot postpone before the switch. `upgrade_policies` (`crates/core/lifecycle/src/cluster/rules.rs:156`) restarts timeouts, but keeps `retention_start`, so the new leader deletes at once.
 
-**Fix:** give retentions a grace period after the switch: count `available_duration` from the switch, or restart them there.
+**Fix:** the cluster counts as serving only from the switch on.
+
+**Tests:** the case. The simulator has no leader that starts a retention under version 5.

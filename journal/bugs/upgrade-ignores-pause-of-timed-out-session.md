@@ -1,6 +1,6 @@
-# The switch deletes a session that was evicted (paused) with 202 during the upgrade (open)
+# The switch deletes a session that was evicted (paused) with 202 during the upgrade
 
-Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/upgrade_ignores_pause_of_timed_out_session`, is expected to fail. No fix was tried yet.
+Found by a model that wrote none of the code, testing the fixes after 0cb8704b. Its case, `lifecycle/upgrade_ignores_pause_of_timed_out_session`, showed it.
 
 **Harm:** data loss. The session is deleted one timeout after `rules are upgraded`.
 
@@ -12,4 +12,6 @@ Found by a model that wrote none of the code, testing the fixes after 0cb8704b. 
 
 **Cause:** `crates/core/lifecycle/src/cluster/session/transitions.rs:95` clears only `timeout_stage`, which is `Off` before version 6. `legacy_timeout_epoch` stays, and `session/timeout.rs:110` arms it at the switch.
 
-**Fix:** the version 5 transition cannot change. Before the switch, let the coordinator answer an evict of a marked session only after two `UpdateExpiryPolicy` commands (off, then on), which clear the mark under the old rules too; or refuse it; or do not arm legacy marks at the switch. See also former_leader_deletes_extended_session.
+**Fix:** before the switch, the coordinator turns the policy of a marked session off and on before it replies. That clears the mark under the former rules too.
+
+**Tests:** the case; `orderings/expiry.rs`, `evict_call_or_extension_before_the_switch_clears_the_mark_of_a_timeout`.

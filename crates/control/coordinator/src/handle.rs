@@ -19,7 +19,7 @@ use sandplane_testpoint::is_bug_planted;
 
 use crate::archive_progress::ArchiveProgress;
 use crate::backlog::{CommandKind, CommitBacklog, OpenCommand};
-use crate::changes::Changes;
+use crate::changes::{Changes, WorkSet};
 use crate::log_comparison::LogComparison;
 use crate::state_machine::ReplicatedState;
 use crate::{CoordinatorConfig, STORE_TIMEOUT};
@@ -40,6 +40,8 @@ pub(crate) struct ClusterHandle {
     scheduler: Mutex<Scheduler>,
     pub(crate) backlog: CommitBacklog,
     pub(crate) archive: ArchiveProgress,
+    /// The commands that this replica has reported as archived, until the state records that.
+    pub(crate) confirmed_indexes: WorkSet<LogIndex>,
     pub(crate) log_comparison: LogComparison,
 }
 
@@ -65,6 +67,7 @@ impl ClusterHandle {
             replica,
             changes,
             archive: ArchiveProgress::default(),
+            confirmed_indexes: WorkSet::new(),
             log_comparison: LogComparison::default(),
         })
     }
@@ -139,6 +142,7 @@ impl ClusterHandle {
         });
         let delays_reply = command.get_archive_wait().delays_reply;
         let timeout_session = command.get_timeout_session().cloned();
+        let is_eviction = matches!(command, Command::Session(SessionCommand::Evict(..)));
         // A recovery archives its result before the cluster serves.
         let is_archiving =
             |state: &ClusterState| state.has_version5_rules() && state.recovery_phase().is_none();
@@ -146,13 +150,16 @@ impl ClusterHandle {
         if let Some(open_command) = open_command {
             open_command.record_commit(self.runtime.now());
         }
-        let delays_reply =
-            delays_reply || timeout_session.is_some_and(|id| self.may_delete_on_timeout(&id));
+        let timeout_session = timeout_session.filter(|id| self.may_delete_on_timeout(id));
+        let delays_reply = delays_reply
+            || timeout_session.is_some_and(|id| is_eviction || !self.is_timeout_archived(&id));
         match outcome {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             Ok(accepted) if delays_reply && self.read(is_archiving) => {
                 before_wait();
-                self.wait_for_archive(accepted.index, archive_timeout).await.map(|()| Ok(accepted))
+                self.wait_for_archive(accepted.index, archive_timeout).await?;
+                self.confirmed_indexes.insert(accepted.index);
+                Ok(Ok(accepted))
             }
             outcome => Ok(outcome),
         }
@@ -162,6 +169,12 @@ impl ClusterHandle {
         let (session, index) = (self.read(|state| state.get_session(id)), self.archive.get_index());
         session.is_some_and(|session| session.may_delete_on_timeout(index))
             && !is_bug_planted("r42_extension_precedes_archive")
+    }
+
+    fn is_timeout_archived(&self, id: &SessionId) -> bool {
+        let session =
+            self.read(|state| state.get_session(id).filter(|_| state.has_version6_rules()));
+        session.is_some_and(|session| session.get_timeout_index() <= self.archive.get_index())
     }
 
     /// Adds a client's command to the backlog, or gives `overloaded`.

@@ -17,6 +17,7 @@ use crate::api::admission::Admission;
 use crate::backlog::CommitBacklog;
 use crate::controllers::availability::Availability;
 use crate::controllers::collection::CollectionStatus;
+use crate::controllers::expiry::FailedRequests;
 use crate::controllers::leases::{LeaseController, Leases};
 use crate::controllers::pressure::CapacityQueue;
 use crate::controllers::recovery::{RecoveryState, mark_backup_for_recovery};
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     cluster: ClusterHandle,
     pub(crate) admission: Admission,
     pub(crate) availability: Availability,
+    pub(crate) failed_requests: FailedRequests,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
     /// Set before `engine`.
@@ -59,6 +61,7 @@ impl Node {
         Ok(Self {
             admission,
             availability: Availability::default(),
+            failed_requests: FailedRequests::default(),
             engine: OnceLock::new(),
             archived_log: OnceLock::new(),
             host_streams: HostStreams::new(),

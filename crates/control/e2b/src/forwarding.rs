@@ -125,7 +125,7 @@ impl Adapter {
     }
 
     /// Resumes a sandbox that is not active, or any if `is_resume_required`, but never one whose
-    /// automatic resume is disabled. The fence closes once any request to this adapter has seen a later
+    /// automatic resume is disabled and whose client has paused it. The fence closes once any request to this adapter has seen a later
     /// rollback.
     async fn find_binding(
         &self,
@@ -153,6 +153,7 @@ impl Adapter {
             let is_settled =
                 |it: &Session| !matches!(it.state, SessionState::Resuming | SessionState::Evicting);
             session = self.client.wait_for_session(id, is_settled).await?;
+            session = self.keep_evicted_sandbox(session).await?;
         }
         if session.rollback_required && !session.resume_rolls_back {
             return Err(reject_rollback(&session));
@@ -161,6 +162,21 @@ impl Adapter {
         let (fence, rollback_count) =
             (create_fence(rollbacks, &session), RollbackCount(session.rollback_count));
         Ok((session.binding.ok_or_else(|| E2bError::Paused(id.clone()))?, fence, rollback_count))
+    }
+
+    /// Keeps the timeout from killing a sandbox that a drain or capacity pressure has evicted, and that has a request.
+    /// In E2B it would be running.
+    async fn keep_evicted_sandbox(&self, session: Session) -> Result<Session, E2bError> {
+        let id = &session.id;
+        if !session.expiry.delete_on_timeout || session.expires_at.is_none() {
+            return Ok(session);
+        }
+        if session.expiry.retention_seconds.is_none() {
+            return self.resume_session(id).await;
+        }
+        // `expires_at` can be the end of a paused sandbox's retention. The update restarts only a running timeout.
+        self.update_timeout(id, |it| it.idle_timeout_seconds).await?;
+        Ok(session)
     }
 
     /// Returns whether a host serves the binding of `session`. The probe is activity.

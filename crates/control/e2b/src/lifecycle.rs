@@ -319,7 +319,7 @@ impl Adapter {
     }
 
     /// Sets the idle timeout that `choose_seconds` returns, if any, with no other update between the two.
-    async fn update_timeout(
+    pub(crate) async fn update_timeout(
         &self,
         id: &SessionId,
         choose_seconds: impl Fn(&Session) -> Option<u64>,

@@ -15,6 +15,10 @@ pub struct HostLease {
     contact_start: Instant,
     /// A later grant follows a gap.
     contact_deadline: Instant,
+    /// A later grant is late.
+    grant_due_time: Instant,
+    /// Until then, clients may be retrying the requests that a late grant's cause has failed.
+    retry_deadline: Instant,
 }
 
 impl HostLease {
@@ -38,11 +42,20 @@ impl HostLease {
     pub fn record_contact(&mut self, now: Instant, heartbeat_interval: Duration) {
         self.contact_start = self.get_contact_start(now);
         self.contact_deadline = now + heartbeat_interval * 2;
+        if now > self.grant_due_time && self.contact_start < now {
+            self.retry_deadline = self.contact_deadline;
+        }
+        self.grant_due_time = now + heartbeat_interval * 5 / 4;
     }
 
     /// Returns the time since which the agent has run, and has reached a quorum of coordinators.
     pub(crate) fn get_contact_start(&self, now: Instant) -> Instant {
         if now < self.contact_deadline { self.contact_start } else { now }
+    }
+
+    /// Returns the time before which an interruption that is too short to be a gap lets no timeout delete.
+    pub(crate) fn get_retry_deadline(&self, now: Instant) -> Instant {
+        if now > self.grant_due_time { self.contact_deadline } else { self.retry_deadline }
     }
 
     /// Returns the current period, unless it has expired.

@@ -82,6 +82,8 @@ pub struct ClusterConfig {
     /// Simulates a rolling upgrade (R28): the next release is installed on every machine, and these
     /// nodes run the present one until they restart.
     pub outdated_nodes: Option<Vec<Node>>,
+    /// The latest rules that those nodes support.
+    pub outdated_rules: sandplane_lifecycle::RulesVersion,
 }
 
 impl Default for ClusterConfig {
@@ -125,6 +127,7 @@ impl Default for ClusterConfig {
             max_task_delay: Duration::ZERO,
             buggify_probability: 0.0,
             outdated_nodes: None,
+            outdated_rules: sandplane_lifecycle::RulesVersion::LATEST,
         }
     }
 }

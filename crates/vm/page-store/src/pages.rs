@@ -299,6 +299,10 @@ impl<S: Storage> Pages<S> {
         self.storage.record_change();
         if let Err(failure) = write_all(&mut self.storage, Area::Live(device), offset, data) {
             record_coverage("guest_write_failed");
+            // A modified hole fails only the write, since `read_storage` reads no hole.
+            if failure.error.kind() == LOST_PAGE {
+                self.read_live_area(device, offset, &mut vec![0; data.len()]).ok();
+            }
             old_data.truncate(failure.written_bytes);
             self.pending_undos[device as usize] = Some(Undo { offset, data: old_data });
             self.apply_pending_undo(device)?;

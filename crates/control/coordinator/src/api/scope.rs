@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::Router;
 use http::Uri;
 use percent_encoding::percent_decode_str;
-use sandplane_lifecycle::{ApiKey, ScopedName, TENANT_SEPARATOR, TenantName};
+use sandplane_lifecycle::{ApiKey, ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
 use sandplane_runtime::Request;
@@ -17,10 +17,12 @@ use sandplane_testpoint::is_bug_planted;
 use tower::{ServiceExt, service_fn};
 
 use super::access::Principal;
+use crate::controllers::expiry::record_failed_request;
 use crate::node::Node;
 
+const SESSION_PREFIX: &str = "/v1/sessions/";
 /// The paths whose next segment is a [`ScopedName`].
-const SCOPED_PREFIXES: [&str; 3] = ["/v1/sessions/", "/v1/snapshots/", "/v1/templates/"];
+const SCOPED_PREFIXES: [&str; 3] = [SESSION_PREFIX, "/v1/snapshots/", "/v1/templates/"];
 /// The routes between nodes check their own tokens.
 const NODE_PREFIX: &str = "/node/";
 
@@ -34,13 +36,28 @@ pub(crate) fn add_authentication(node: Arc<Node>, router: Router) -> Router {
     Router::new().fallback_service(service_fn(move |mut request: Request| {
         let (node, router) = (node.clone(), Router::clone(&router));
         async move {
+            let mut client_uri = None;
             if !request.uri().path().starts_with(NODE_PREFIX) {
                 let authentication = authenticate_request(&node, &mut request).await;
+                client_uri = authentication.is_ok().then(|| request.uri().clone());
                 request.extensions_mut().insert(authentication);
             }
-            router.oneshot(request).await
+            router.oneshot(request).await.inspect(|response| {
+                let code = response.extensions().get::<ErrorCode>();
+                let failed_uri =
+                    client_uri.filter(|_| code.is_some_and(|code| code.is_transient()));
+                if let Some(id) = failed_uri.as_ref().and_then(parse_session_id) {
+                    record_failed_request(&node, id);
+                }
+            })
         }
     }))
+}
+
+/// Returns the session of a qualified path.
+fn parse_session_id(uri: &Uri) -> Option<SessionId> {
+    let name = uri.path().strip_prefix(SESSION_PREFIX)?.split('/').next()?;
+    percent_decode_str(name).decode_utf8_lossy().parse().ok()
 }
 
 async fn authenticate_request(node: &Node, request: &mut Request) -> Result<Principal, ApiError> {

@@ -26,6 +26,7 @@ use super::scope::{get_key, qualify_name};
 use super::settings::commit_setting;
 use super::wait::{HOST_TIMEOUT, describe_removal, wait_for_archived_save, wait_for_session};
 use super::waiters::Priority;
+use crate::controllers::expiry::outlast_legacy_timeout;
 use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::store_witnesses::check_restored_store;
 use crate::controllers::verification::named_snapshots::check_named_snapshot;
@@ -220,7 +221,8 @@ pub(super) async fn evict_session(
     Checked(Path(id)): Checked<Path<SessionId>>,
     JsonBody(request): JsonBody<api::ExpectedEpoch>,
 ) -> Result<(StatusCode, Json<api::Session>), ApiError> {
-    commit(&node, SessionCommand::Evict(id.clone(), request.epoch)).await?;
+    let eviction = commit(&node, SessionCommand::Evict(id.clone(), request.epoch));
+    outlast_legacy_timeout(&node, &id, eviction).await?;
     Ok((StatusCode::ACCEPTED, Json(read_after_commit(&node, &id)?)))
 }
 
@@ -257,7 +259,9 @@ pub(super) async fn set_idle_timeout(
     let create_command =
         |generation| SessionCommand::UpdateIdleTimeout { session: id.clone(), generation, timeout };
     let get_generation = Session::idle_timeout_generation;
-    update_setting(&node, &id, request.generation, get_generation, create_command).await.map(Json)
+    let update = commit_setting(&node, &id, request.generation, get_generation, create_command);
+    outlast_legacy_timeout(&node, &id, update).await?;
+    read_after_commit(&node, &id).map(Json)
 }
 
 /// Set the time within which each write of the sandbox is saved while it is in use. Does not resume it.

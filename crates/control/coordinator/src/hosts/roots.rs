@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use sandplane_lifecycle::{
-    ClusterState, DeadReason, LogIndex, Refusal, Session, SessionId, SessionState, SnapshotId,
-    SnapshotOrigin,
+    ClusterState, DeadReason, Loan, LogIndex, Refusal, Session, SessionId, SessionState,
+    SnapshotId, SnapshotOrigin,
 };
 use sandplane_protocol::host_stream::{DeletedSessions, MAX_QUERIED_SESSIONS};
 use sandplane_protocol::node::HostIdentity;
@@ -161,7 +161,11 @@ async fn list_roots(
     } else if !has_delete_evidence(node, state, session).await? {
         return Ok(None);
     }
-    for loan in state.list_loans(session) {
+    // As for the collector, a loan claims no object of a later capture.
+    let is_claimant = |loan: &Loan| {
+        writer <= loan.newest_writer || is_bug_planted("r35_loan_claims_later_captures")
+    };
+    for loan in state.list_loans(session).filter(is_claimant) {
         let Some(loan_roots) = loan.roots else { return Ok(None) };
         roots.extend(loan_roots);
     }

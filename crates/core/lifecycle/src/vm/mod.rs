@@ -501,7 +501,8 @@ impl VmMachine {
     /// Returns when the VM becomes idle, or `None` while a request is open. Only the time in which a
     /// client could have used the VM counts (R42).
     fn get_idle_deadline(&self, host: &HostView) -> Option<Instant> {
-        let mut start = self.last_activity.max(self.run_start);
+        let (mut start, mut min_deadline) =
+            (self.last_activity.max(self.run_start), Instant::default());
         if self.assignment().is_some_and(|assignment| assignment.deletes_on_timeout)
             && !is_bug_planted("r42_outage_counts_as_idle")
         {
@@ -511,8 +512,10 @@ impl VmMachine {
             } else {
                 host.now
             };
+            min_deadline = host.lease.get_retry_deadline(host.now);
         }
-        (self.open_request_count == 0).then(|| start + self.get_idle_timeout(host))
+        (self.open_request_count == 0)
+            .then(|| (start + self.get_idle_timeout(host)).max(min_deadline))
     }
 
     /// Returns the session's idle timeout, or else the cluster's.

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use sandplane_lifecycle::SnapshotRef;
 
 use super::ObjectCache;
-use super::names::format_owner_prefix;
+use super::names::{PACK_FILE_EXTENSION, format_owner_prefix};
 use crate::SnapshotEngine;
+use crate::format::MAX_MANIFEST_BYTES;
 use crate::format::manifest::Manifest;
 use crate::io::IoClass;
 
@@ -19,6 +21,17 @@ pub struct CachePin {
 }
 
 impl ObjectCache {
+    /// Returns the unverified contents of the file `name` if it is a manifest's.
+    pub(crate) async fn read_manifest_file(&self, name: &str) -> Option<Bytes> {
+        if name.ends_with(PACK_FILE_EXTENSION) {
+            return None;
+        }
+        let length = self.disk.get_metadata(name).await.ok()?.length.min(MAX_MANIFEST_BYTES);
+        let data = self.disk.read_file_at(name, 0, length as usize).await;
+        // The read may have created a file that was evicted meanwhile.
+        self.remove_file(name).await.and(data).ok()
+    }
+
     pub(super) fn pin_all_files(&self) -> CachePin {
         let pin = CachePin { token: Arc::default() };
         self.index.lock().pin_entries("", &pin.token);

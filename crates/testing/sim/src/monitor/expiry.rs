@@ -32,8 +32,8 @@ struct SessionUse {
     retention_start: Duration,
     /// Whether an evict call has succeeded, and no resume has followed it.
     is_timeout_cancelled: bool,
-    /// The `idle_timeout_version` of the latest successful update.
-    timeout_version: Generation,
+    /// The `idle_timeout_version` of the latest successful update, and its timeout.
+    timeout: (Generation, Option<Duration>),
     /// The `expiry_generation` of the latest successful update, and its policy.
     policy: (Generation, api::Expiry),
 }
@@ -79,8 +79,13 @@ impl ExpiryTruth {
     }
 
     /// Notes the success of an update of the timeout, which replaced the generation `expected`.
-    pub(crate) fn record_timeout_update(&mut self, id: &SessionId, expected: Generation) {
-        self.sessions.entry(id.clone()).or_default().timeout_version = expected.next();
+    pub(crate) fn record_timeout_update(
+        &mut self,
+        id: &SessionId,
+        expected: Generation,
+        timeout: Duration,
+    ) {
+        self.sessions.entry(id.clone()).or_default().timeout = (expected.next(), Some(timeout));
     }
 
     /// Notes the success of an update of the policy, which replaced the generation `expected`.
@@ -186,13 +191,16 @@ impl Monitor {
             "cancelled_timeout_deleted",
             "a timeout deleted the session, although no resume has followed its evict call"
         );
+        let (confirmed_version, confirmed_timeout) = session.timeout;
+        // A recovery can lose an update that has changed nothing.
         require!(
-            record.idle_timeout_version() >= session.timeout_version,
+            record.idle_timeout_version() >= confirmed_version
+                || record.idle_timeout() == confirmed_timeout,
             P2,
             "expired_under_former_setting",
             "version {} of the timeout deleted the session, but {} was confirmed",
             record.idle_timeout_version(),
-            session.timeout_version
+            confirmed_version
         );
         let timeout = record.idle_timeout().unwrap_or(self.idle_timeout);
         let unused_time = get_elapsed_time(session.use_time);

@@ -59,7 +59,8 @@ impl Cluster {
             Some(nodes) if started.contains_key(&node) || !nodes.contains(&node) => {
                 RulesVersion::Successor
             }
-            _ => RulesVersion::LATEST,
+            Some(_) => self.config().outdated_rules,
+            None => RulesVersion::LATEST,
         };
         let release = installed.get(&node).copied().unwrap_or(default);
         started.insert(node, release);

@@ -200,7 +200,11 @@ async fn update_timeout(
 ) -> Result<Session, ClientError> {
     let (id, generation) = (&session.id, session.idle_timeout_generation);
     let reply = client.replace_idle_timeout(id, generation, Some(seconds)).await?;
-    cluster.monitor().state.lock().expiry.record_timeout_update(id, generation);
+    cluster.monitor().state.lock().expiry.record_timeout_update(
+        id,
+        generation,
+        Duration::from_secs(seconds),
+    );
     Ok(reply)
 }
 

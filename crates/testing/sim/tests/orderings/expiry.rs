@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use jiff::SignedDuration;
-use sandplane_lifecycle::{SessionId, SessionState};
+use sandplane_client::{Client, ClientConfig};
+use sandplane_lifecycle::{RulesVersion, SessionId, SessionState};
 use sandplane_protocol::api::{Expiry, ForkSession, ResumeSession};
-use sandplane_sim::Node;
+use sandplane_runtime_sim::MessageAction;
+use sandplane_sim::{ClusterConfig, Node};
 
 use crate::pressure::create_tight_config;
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
@@ -15,7 +18,37 @@ const DELETE_ON_TIMEOUT: Expiry = Expiry { delete_on_timeout: true, retention_se
 const RETENTION: Expiry =
     Expiry { delete_on_timeout: false, retention_seconds: Some(PERIOD.as_secs()) };
 
+/// One host, whose lease outlasts each outage, so that no VM freezes.
+fn create_long_lease_config() -> ClusterConfig {
+    let mut config = create_config();
+    config.host_count = 1;
+    config.timeouts.lease_duration = 6 * PERIOD;
+    config.timeouts.host_lost_timeout = 12 * PERIOD;
+    config
+}
+
+/// The rules stay at version 5 until [`Script::switch_rules`].
+fn create_upgrading_config() -> ClusterConfig {
+    let (outdated_nodes, outdated_rules) = (Some(vec![Node::Replica(3)]), RulesVersion::Version5);
+    ClusterConfig { outdated_nodes, outdated_rules, ..create_config() }
+}
+
 impl Script {
+    async fn switch_rules(&self) {
+        assert!(!self.cluster.read_committed_state(|state| state.has_version6_rules()));
+        self.cluster.kill_node(Node::Replica(3));
+        self.cluster.start_node(Node::Replica(3));
+        let has_switched = || self.cluster.read_committed_state(|state| state.has_version6_rules());
+        self.wait_until("the switch", has_switched).await;
+    }
+
+    /// Checks that `id` expires, but not within `min_delay`.
+    async fn check_later_expiry(&self, id: &SessionId, min_delay: Duration) {
+        self.sleep(min_delay).await;
+        assert!(!self.is_dead(id), "the session has expired within {min_delay:?}");
+        self.wait_until("the expiry", || self.is_dead(id)).await;
+    }
+
     /// Creates a session whose timeout or retention of [`PERIOD`] is running.
     async fn create_expiring_session(&self, name: &str, expiry: Expiry) -> SessionId {
         self.create_other_session(name).await;
@@ -37,11 +70,7 @@ impl Script {
 
 #[test]
 fn outage_deletes_no_session_before_its_whole_period_has_passed_again() {
-    let mut config = create_config();
-    config.host_count = 1;
-    // No VM freezes.
-    config.timeouts.lease_duration = 6 * PERIOD;
-    config.timeouts.host_lost_timeout = 12 * PERIOD;
+    let config = create_long_lease_config();
     let replicas = [Node::Replica(1), Node::Replica(2)].as_slice();
     for (expiry, nodes) in
         [(DELETE_ON_TIMEOUT, replicas), (DELETE_ON_TIMEOUT, &[FIRST_HOST]), (RETENTION, replicas)]
@@ -138,5 +167,120 @@ fn slow_fork_keeps_its_parent_from_expiring() {
             script.set_replica_snapshot_access_blocked(false);
         };
         futures::join!(script.client.fork_session(&id, &request), unblock_store).0.unwrap();
+    });
+}
+
+#[test]
+fn outage_of_all_hosts_or_of_the_store_ends_no_retention() {
+    // The later outage is not in the state yet when the retention ends.
+    for (is_store_outage, delay) in [false, true].into_iter().flat_map(|it| [(it, 2), (it, 9)]) {
+        run_script(&create_long_lease_config(), &["Expire("], async |script| {
+            let id = script.create_expiring_session("e", RETENTION).await;
+            let set_outage = |is_down| match is_store_outage {
+                true => script.set_replica_snapshot_access_blocked(is_down),
+                false => script.cluster.set_paused(FIRST_HOST, is_down, false),
+            };
+            script.sleep(PERIOD * delay / 10).await;
+            set_outage(true);
+            script.sleep(2 * PERIOD).await;
+            set_outage(false);
+            script.check_later_expiry(&id, PERIOD * 9 / 10).await;
+        });
+    }
+}
+
+#[test]
+fn unreachable_host_url_does_not_count_toward_a_timeout() {
+    for duration in [PERIOD * 7 / 10, 3 * PERIOD] {
+        run_script(&create_long_lease_config(), &["Expire("], async |script| {
+            let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+            let name = script.cluster.get_machine(FIRST_HOST).name().to_owned();
+            script.cluster.world().network().set_filter(move |message| {
+                let is_request = message.destination.name() == name && !message.is_response;
+                is_request.then_some(MessageAction::Drop)
+            });
+            script.sleep(duration).await;
+            script.clear_filter();
+            script.check_later_expiry(&id, PERIOD * 9 / 10).await;
+        });
+    }
+}
+
+#[test]
+fn client_can_retry_after_a_short_interruption_at_the_end_of_the_period() {
+    let replicas = [Node::Replica(1), Node::Replica(2)].as_slice();
+    for (expiry, nodes) in [(RETENTION, replicas), (DELETE_ON_TIMEOUT, &[FIRST_HOST])] {
+        let mut config = create_long_lease_config();
+        config.timeouts.suspect_timeout = PERIOD;
+        run_script(&config, &["Expire("], async |script| {
+            let id = script.create_expiring_session("e", expiry).await;
+            // A heartbeat is delayed, and the gap between two grants stays below two intervals.
+            let duration = Duration::from_millis(if expiry == RETENTION { 2000 } else { 3300 });
+            script.sleep(PERIOD - duration + PERIOD / 20).await;
+            nodes.iter().for_each(|&node| script.cluster.set_paused(node, true, false));
+            script.sleep(duration).await;
+            nodes.iter().for_each(|&node| script.cluster.set_paused(node, false, false));
+            script.check_later_expiry(&id, Duration::from_secs(2)).await;
+        });
+    }
+}
+
+#[test]
+fn requests_that_admission_refuses_keep_their_session() {
+    let config = ClusterConfig { max_requests: 8, ..create_long_lease_config() };
+    for expiry in [RETENTION, DELETE_ON_TIMEOUT] {
+        run_script(&config, &["PostponeExpiry", "Expire("], async |script| {
+            let id = script.create_expiring_session("e", expiry).await;
+            let (config, runtime) =
+                (script.cluster.create_client_config(), script.cluster.client_runtime());
+            let coordinator_urls = config.coordinator_urls[..1].to_vec();
+            let client =
+                Client::new(runtime.clone(), ClientConfig { coordinator_urls, ..config }).unwrap();
+            // A read is no activity, and some of these exceed the limit.
+            for _ in 0..2 * PERIOD.as_secs() {
+                join_all((0..16).map(|_| runtime.timeout(PERIOD / 20, client.get_session(&id))))
+                    .await;
+                script.sleep(PERIOD / 20).await;
+            }
+            script.check_later_expiry(&id, PERIOD * 8 / 10).await;
+        });
+    }
+}
+
+#[test]
+fn evict_call_or_extension_before_the_switch_clears_the_mark_of_a_timeout() {
+    for is_extension in [false, true] {
+        run_script(&create_upgrading_config(), &[], async |script| {
+            let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+            let session =
+                script.client.wait_for_session_state(&id, SessionState::Idle).await.unwrap();
+            let reply = match is_extension {
+                true => script.client.set_idle_timeout(&id, Some(2 * PERIOD.as_secs())).await,
+                false => script.client.evict_session(&id, session.epoch).await,
+            };
+            assert_eq!(reply.unwrap().expiry, DELETE_ON_TIMEOUT);
+            // The switch arms each mark, on which a leader of release 0cb8704b would act at once.
+            script.switch_rules().await;
+            script.sleep(3 * PERIOD).await;
+            assert!(!script.is_dead(&id), "is_extension = {is_extension}");
+        });
+    }
+}
+
+#[test]
+fn only_an_unarchived_change_of_a_timeout_waits_for_the_store() {
+    run_script(&create_long_lease_config(), &[], async |script| {
+        let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+        let (cluster, runtime) = (&script.cluster, script.cluster.client_runtime());
+        let is_confirmed = async |timeout: Duration| {
+            let update = script.client.set_idle_timeout(&id, Some(timeout.as_secs()));
+            runtime.timeout(PERIOD / 5, update).await.is_ok_and(|result| result.is_ok())
+        };
+        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, true));
+        assert!(is_confirmed(PERIOD).await);
+        // The repeat changes nothing, but the change is not archived.
+        assert!(!is_confirmed(2 * PERIOD).await && !is_confirmed(2 * PERIOD).await);
+        cluster.list_replicas().for_each(|node| script.set_store_blocked(node, false));
+        script.client.delete_session(&id, None).await.unwrap();
     });
 }

@@ -200,6 +200,49 @@ fn purge_of_a_deleted_parent_repairs_the_pack_that_its_fork_needs() {
 }
 
 #[test]
+fn corrupt_fork_keeps_nothing_that_its_deleted_parent_wrote_later() {
+    let bug = ("r35_loan_claims_later_captures", "waiting for the erasure");
+    run_with_bug(&create_pinning_config(), bug, async |script| {
+        let (cluster, client, child) =
+            (&script.cluster, &script.client, "child".parse::<SessionId>().unwrap());
+        let request = ForkSession { ids: vec![child.clone()], ..ForkSession::default() };
+        let epoch = client.fork_session(&script.id, &request).await.unwrap().sessions[0].epoch;
+        let shared_keys = list_packs(script, "/sessions/s/");
+        // The eviction pins the first of the later packs, and not the second.
+        script.write_page(1).await;
+        script.save_checkpoint().await;
+        script.write_page(2).await;
+        script.start_eviction().await;
+        script.wait_for_state(SessionState::Idle).await;
+        let mut later_keys = list_packs(script, "/sessions/s/");
+        later_keys.retain(|key| !shared_keys.contains(key));
+        assert!(later_keys.iter().any(|key| script.is_pinned(key)));
+        assert!(later_keys.iter().any(|key| !script.is_pinned(key)));
+
+        client.open_guest(&child).write(Device::Disk, 0, "own".into()).await.unwrap();
+        client.evict_session(&child, epoch).await.unwrap();
+        client.wait_for_eviction(&child, epoch).await.unwrap();
+        for key in list_packs(script, "/sessions/child/") {
+            cluster.damage_object(&key, ObjectDamage::Missing);
+        }
+        // The fork's host cannot repair it.
+        cluster.store().set_writes_denied(cluster.get_machine(Node::Host(2)), true);
+        assert_eq!(client.verify_session(&child).await.unwrap().state, SessionState::Dead);
+        script.session.delete(None).await.unwrap();
+        let is_erased = |key: &String| {
+            let names = cluster.get_machine(FIRST_HOST).disk().list_file_names();
+            !names.contains(&format_cache_file_name(key))
+                && !cluster.store().list_keys().contains(key)
+        };
+        script.wait_until("the erasure", || later_keys.iter().all(is_erased)).await;
+        assert_eq!(client.get_session(&child).await.unwrap().state, SessionState::Dead);
+        cluster.store().set_writes_denied(cluster.get_machine(Node::Host(2)), false);
+        cluster.repair_objects();
+        client.delete_session(&child, None).await.unwrap();
+    });
+}
+
+#[test]
 fn parent_that_replaces_a_pack_keeps_it_cached_for_its_fork() {
     run_script(&create_pinning_config(), &[], async |script| {
         let key = script.save_inherited_pack().await;

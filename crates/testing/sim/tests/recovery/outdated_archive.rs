@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sandplane_coordinator::create_empty_backup;
+use sandplane_coordinator::{create_empty_backup, decode_backup};
 use sandplane_runtime_sim::ObjectDamage;
 
 use crate::support::{Script, assert_result};
@@ -47,6 +47,28 @@ fn backup_records_the_archived_position_without_a_save() {
         let archived = positions.filter_map(|it| it?.get_archive_position()).max().unwrap();
         script.client.export_backup().await.unwrap();
         cluster.read_committed_state(|state| state.get_confirmed_archive_index()) >= archived.index
+    };
+    assert_result(None, has_position, true);
+    assert_result(Some("r29_backup_omits_archive_position"), has_position, false);
+}
+
+#[test]
+fn backup_after_a_restart_without_the_store_has_the_position_of_each_confirmed_request() {
+    let has_position = async |script: &Script| {
+        let cluster = &script.cluster;
+        script.create_idle_session(1).await;
+        cluster.world().sleep(SECOND).await;
+        let get_position = || cluster.read_committed_state(|it| it.get_confirmed_archive_index());
+        let earlier_position = get_position();
+        script.client.set_max_unsaved_age(&script.id, Some(60)).await.unwrap();
+        cluster.world().sleep(SECOND / 2).await;
+        for node in cluster.list_replicas() {
+            cluster.store().set_blocked(cluster.get_machine(node), true);
+            cluster.kill_node(node);
+        }
+        cluster.list_replicas().for_each(|node| cluster.start_node(node));
+        let backup = decode_backup(&script.client.export_backup().await.unwrap()).unwrap();
+        backup.get_confirmed_archive_index() > earlier_position
     };
     assert_result(None, has_position, true);
     assert_result(Some("r29_backup_omits_archive_position"), has_position, false);

@@ -4,7 +4,7 @@
 
 mod health;
 mod moves;
-mod reachability;
+pub(crate) mod reachability;
 pub(crate) mod relay;
 mod search;
 

@@ -12,11 +12,12 @@ use sandplane_runtime::TransportError;
 use sandplane_scheduler::health::{NO_ANSWER, PROBE_TIMEOUT};
 
 use super::Observer;
+use crate::handle::ClusterHandle;
 use crate::hosts::get_identity;
 
 const BATCH_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the TLS handshakes of the leader. A larger fleet takes several intervals.
-const MAX_BATCH_LENGTH: usize = 256;
+pub(crate) const MAX_BATCH_LENGTH: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -69,17 +70,21 @@ async fn check_batch(observer: &Observer<'_>, hosts: &[Host]) {
 /// Fails if no attempt is accepted by the agent of `host`.
 async fn check_url(observer: &Observer<'_>, host: &Host) -> Result<(), RpcError> {
     for _ in 1..ATTEMPT_COUNT {
-        if send_health_request(observer, host).await.is_ok() {
+        if send_health_request(observer.cluster, host).await.is_ok() {
             return Ok(());
         }
         observer.cluster.runtime.sleep(RETRY_DELAY).await;
     }
-    send_health_request(observer, host).await
+    send_health_request(observer.cluster, host).await
 }
 
-async fn send_health_request(observer: &Observer<'_>, host: &Host) -> Result<(), RpcError> {
-    let recipient = observer.cluster.read(|state| get_identity(state, host))?;
+/// Fails unless the agent of `host` answers at its URL.
+pub(crate) async fn send_health_request(
+    cluster: &ClusterHandle,
+    host: &Host,
+) -> Result<(), RpcError> {
+    let recipient = cluster.read(|state| get_identity(state, host))?;
     let request = VerifyHost { recipient, checks_write_access: false };
-    let client = observer.cluster.create_host_client(host.id());
+    let client = cluster.create_host_client(host.id());
     client.call_and_close(host.url(), &request, PROBE_TIMEOUT).await.map(drop)
 }

@@ -140,7 +140,7 @@ pub enum SessionCommand {
     /// Deletes an idle session whose time has come.
     #[tag(23)]
     Expire(ExpiryObservation),
-    /// Restarts the retention and the timeout of an idle session whose resume has to wait, or has failed.
+    /// Restarts the retention and the timeout of a session whose request has to wait, or has failed.
     /// It needs rules version 6.
     #[tag(24)]
     PostponeExpiry(SessionId),

@@ -47,6 +47,9 @@ pub(crate) struct SessionExpiry {
     /// From rules version 6 on, the latest entry that has restarted the timeout or the retention.
     #[tag(6)]
     pub(super) restart_index: LogIndex,
+    /// From rules version 6 on, the latest entry that has changed the timeout's value under a policy.
+    #[tag(7)]
+    pub(super) timeout_index: LogIndex,
 }
 
 impl SessionExpiry {
@@ -62,7 +65,7 @@ pub struct ExpiryClock {
     pub earliest_unix_millis: i64,
     /// The time that a majority of them has not passed.
     pub latest_unix_millis: i64,
-    /// How long the cluster has served clients without an outage.
+    /// How long clients could have resumed a session without an outage.
     pub available_duration: Duration,
     /// How long the leader's own wall clock has advanced without a step.
     pub steady_duration: Duration,
@@ -123,6 +126,28 @@ impl Session {
             || self.extension().expiry.restart_index > archived_index
     }
 
+    /// Returns the entry that must be archived before an update of its timeout is confirmed. A recovery starts
+    /// each timeout again, so an update that changes nothing need not survive one.
+    pub fn get_timeout_index(&self) -> LogIndex {
+        self.extension().expiry.timeout_index
+    }
+
+    /// Returns whether it is idle, and its timeout will delete it. Before rules version 6, that is the mark on which
+    /// a leader of release 0cb8704b acts, and which the switch arms.
+    pub fn has_pending_timeout(&self) -> bool {
+        self.can_expire() && (self.has_legacy_timeout() || self.has_deleting_timeout())
+    }
+
+    /// Returns whether a failed request for it must restart its timeout or retention.
+    pub fn is_expiry_postponable(&self) -> bool {
+        self.get_expiry_time().is_some()
+            || (self.has_deleting_timeout() && self.activated.is_some())
+    }
+
+    fn has_legacy_timeout(&self) -> bool {
+        self.extension().expiry.legacy_timeout_epoch == Some(self.epoch) && self.can_expire()
+    }
+
     /// One whose latest VM may still exist, or has lost writes, is kept for its client to decide.
     pub(super) fn can_expire(&self) -> bool {
         self.expiry_policy() != ExpiryPolicy::default()
@@ -154,9 +179,7 @@ impl Session {
     }
 
     fn get_deletion_time(&self) -> Option<i64> {
-        let has_legacy_timeout =
-            self.extension().expiry.legacy_timeout_epoch == Some(self.epoch) && self.can_expire();
-        let has_timed_out = has_legacy_timeout || self.has_elapsed_timeout();
+        let has_timed_out = self.has_legacy_timeout() || self.has_elapsed_timeout();
         if has_timed_out { Some(i64::MIN) } else { self.get_expiry_time() }
     }
 
@@ -290,6 +313,8 @@ impl Transaction<'_> {
             if session.can_expire() {
                 record_coverage("expiry_postponed");
                 transaction.restart_expiry(session);
+            } else if session.has_deleting_timeout() {
+                transaction.restart_vm_timeout(session);
             }
             Ok(())
         })

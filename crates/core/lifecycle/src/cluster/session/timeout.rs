@@ -9,7 +9,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Eviction;
 use crate::cluster::transaction::Transaction;
-use crate::{HostHealth, HostId, Session, SessionState};
+use crate::{Host, HostHealth, HostId, Session, SessionState};
 
 /// The progress of a timeout that deletes. It is `Off` before rules version 6.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
@@ -48,10 +48,22 @@ impl Session {
         self.get_timeout_stage() != TimeoutStage::Off
     }
 
+    /// Returns whether its timeout or capacity pressure is evicting it.
+    pub fn has_idle_eviction(&self) -> bool {
+        self.activated.as_ref().and_then(|vm| vm.eviction) == Some(Eviction::Idle)
+    }
+
     /// Returns the values whose change shows a resume, another eviction, or a break in the host's count.
     fn get_binding_version(&self) -> impl PartialEq + '_ {
         let vm = self.activated.as_ref().map(|vm| (&vm.placement, vm.contact, vm.resume_index));
         (self.epoch, self.attempt, vm)
+    }
+}
+
+impl Host {
+    /// Returns whether it counts a timeout that deletes.
+    pub fn has_deleting_timeouts(&self) -> bool {
+        self.assignments.values().any(|(_, assignment)| assignment.deletes_on_timeout)
     }
 }
 
@@ -70,7 +82,7 @@ impl Transaction<'_> {
     /// Retires the VM, whose final snapshot is recorded. Unless `has_host_accepted` the eviction, the VM
     /// has exited.
     pub(super) fn complete_eviction(&self, session: &mut Session, has_host_accepted: bool) {
-        let is_idle = session.activated.as_ref().and_then(|vm| vm.eviction) == Some(Eviction::Idle);
+        let is_idle = session.has_idle_eviction();
         let is_reported = session.get_timeout_stage() == TimeoutStage::Reported
             || (is_bug_planted("r42_early_eviction_is_timeout") && session.has_deleting_timeout());
         session.retire_activated_vm();
@@ -91,15 +103,27 @@ impl Transaction<'_> {
         }
     }
 
+    /// Like [`Self::restart_timeout`], and restarts the host's count too.
+    pub(super) fn restart_vm_timeout(&self, session: &mut Session) {
+        let serving_vm = session.activated.iter_mut().filter(|vm| vm.eviction.is_none());
+        serving_vm.for_each(|vm| vm.resume_index = self.index());
+        self.restart_timeout(session);
+    }
+
+    /// Records that this entry changes the timeout of `session`. A later policy is archived after it.
+    pub(super) fn record_timeout_change(&self, session: &mut Session) {
+        if self.state.has_version6_rules() && session.expiry_generation() != Default::default() {
+            session.extension_mut().expiry.timeout_index = self.index();
+        }
+    }
+
     /// Restarts the counts of a host that clients could not reach.
     pub(crate) fn restart_host_timeouts(&mut self, host: &HostId) {
         let assignments = self.state.hosts[host].assignments.values();
         let assignments = assignments.filter(|(_, assignment)| assignment.deletes_on_timeout);
         for id in Vec::from_iter(assignments.map(|(_, assignment)| assignment.session.clone())) {
             let mut session = self.state.copy_record(&id).expect("each assignment has a record");
-            let serving_vm = session.activated.iter_mut().filter(|vm| vm.eviction.is_none());
-            serving_vm.for_each(|vm| vm.resume_index = self.index());
-            self.restart_timeout(&mut session);
+            self.restart_vm_timeout(&mut session);
             self.store_session(session);
         }
     }
@@ -111,6 +135,7 @@ impl Transaction<'_> {
             session.set_timeout_stage(TimeoutStage::Armed);
         }
         self.arm_timeout(session);
+        self.record_timeout_change(session);
     }
 
     /// Applies the policy to a VM that no evict call is ending.

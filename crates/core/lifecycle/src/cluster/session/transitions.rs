@@ -147,7 +147,9 @@ impl Transaction<'_> {
                     session.extension_mut().idle_timeout_version = current.next();
                 }
             }
-            session.idle_timeout = timeout;
+            if std::mem::replace(&mut session.idle_timeout, timeout) != timeout {
+                transaction.record_timeout_change(session);
+            }
             // Voids an idle report that was made under the previous timeout.
             if let Some(vm) = &mut session.activated {
                 vm.resume_index = transaction.index();

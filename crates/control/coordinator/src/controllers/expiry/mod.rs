@@ -1,13 +1,24 @@
 //! As the leader, starts the retention of idle sessions and deletes those that have expired.
+//!
+//! A deletion needs evidence that clients could have used the session (R42): [`super::availability`] has that of
+//! the cluster, and [`host_urls`] that of the session's host.
 
-use std::pin::pin;
+mod host_urls;
+mod legacy_marks;
+mod postponement;
+
 use std::time::Duration;
 
-use futures::{StreamExt, future, stream};
+use futures::{StreamExt, stream};
 use sandplane_encoding::Numbered;
-use sandplane_lifecycle::{ClusterState, ExpiryClock, Instant, SessionCommand, SessionId};
+use sandplane_lifecycle::{ClusterState, ExpiryClock, Instant, SessionCommand};
 use sandplane_protocol::rpc::Rpc;
 
+use self::host_urls::HostUrls;
+pub(crate) use self::legacy_marks::outlast_legacy_timeout;
+pub(crate) use self::postponement::{
+    FailedRequests, postpone_expiry, postpone_expiry_during, record_failed_request,
+};
 use crate::gate::RecoveryGate;
 use crate::log_comparison::ComparisonStage;
 use crate::node::Node;
@@ -67,6 +78,15 @@ impl ClockSteps {
 }
 
 pub(crate) async fn expire_sessions(node: &Node) {
+    let urls = HostUrls::default();
+    futures::join!(
+        propose_expiries(node, &urls),
+        urls.watch_hosts(node),
+        postponement::postpone_failed_requests(node)
+    );
+}
+
+async fn propose_expiries(node: &Node, urls: &HostUrls) {
     let (mut has_backlog, mut steps) = (false, ClockSteps::default());
     loop {
         if !std::mem::take(&mut has_backlog) {
@@ -99,45 +119,17 @@ pub(crate) async fn expire_sessions(node: &Node) {
             steady_duration,
             default_idle_timeout: node.config.timeouts.idle_timeout,
         };
-        let commands = state.list_expiry_commands(clock).take(MAX_ROUND_COMMAND_COUNT);
-        let proposals = Vec::from_iter(commands.map(|command| node.propose(command)));
+        let is_steady = node.availability.is_steady(node.runtime.now());
+        let commands = (state.list_expiry_commands(clock))
+            .filter(|command| is_steady || !matches!(command, SessionCommand::Expire(_)));
+        let commands = commands.take(MAX_ROUND_COMMAND_COUNT).collect();
+        let commands = urls.confirm_deletions(node, &state, commands).await;
+        let proposals = Vec::from_iter(commands.into_iter().map(|command| node.propose(command)));
         drop(state);
         let results = stream::iter(proposals).buffer_unordered(MAX_ROUND_COMMAND_COUNT);
         let applied = results.filter(|result| std::future::ready(matches!(result, Ok(Ok(_)))));
         has_backlog = applied.count().await == MAX_ROUND_COMMAND_COUNT;
     }
-}
-
-/// Restarts the retention or timeout of an idle session that a client is trying to resume.
-pub(crate) async fn postpone_expiry(node: &Node, id: &SessionId) {
-    let is_counting = node.read(|state| {
-        state.allows_expiry()
-            && state.get_session(id).is_some_and(|session| session.get_expiry_time().is_some())
-    });
-    if is_counting {
-        // It fails only in an outage, which delays the expiry too.
-        node.propose(SessionCommand::PostponeExpiry(id.clone())).await.ok();
-    }
-}
-
-/// Keeps session `id` from expiring until `request` ends.
-pub(crate) async fn postpone_expiry_during<T>(
-    node: &Node,
-    id: &SessionId,
-    request: impl Future<Output = T>,
-) -> T {
-    let session = node.read(|state| state.get_session(id));
-    let has_expiry = session.is_some_and(|it| it.expiry_policy() != Default::default());
-    let postponements = async {
-        if !has_expiry {
-            return future::pending().await;
-        }
-        loop {
-            node.runtime.sleep(POLL_INTERVAL / 2).await;
-            Box::pin(postpone_expiry(node, id)).await;
-        }
-    };
-    future::select(pin!(request), pin!(postponements)).await.factor_first().0
 }
 
 #[cfg(test)]
