@@ -82,6 +82,8 @@ With forks enabled, 13 of the import sweep's first 60 seeds failed, of the 16 th
 
 Reading the code showed one more: a rollback to an adopted VM compared the id of the parent's capture with the fork's own.
 
+The store now has [a record of each name and fork](bugs/import-loses-names-and-idle-forks.md). The rest of this section describes those without one.
+
 **Why the rest cannot be recovered.** A fork call and the naming of a snapshot write the parent's checkpoint and its lender mark, and nothing else outside the
 log. Neither object has the child's id or the name, and the snapshot hint is written only by a session's own upload. So two histories that differ
 only in those ids leave the same objects outside the archive, and no importer can tell them apart. One object for each child and name would, but it adds up to one PUT for each child to every

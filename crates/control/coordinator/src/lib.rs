@@ -7,6 +7,7 @@
 mod api;
 mod archive_progress;
 mod backlog;
+mod catalog_records;
 mod changes;
 mod controllers;
 mod dashboard;

@@ -46,10 +46,10 @@ pub use cluster::tenant::command::TenantCommand;
 pub use cluster::tenant::keys::ApiKey;
 pub use cluster::tenant::usage::{Quotas, Usage};
 pub use cluster::{
-    Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, ClusterState,
-    Command, DeferredComparison, Effect, ForkRequest, FoundManifest, FoundSnapshot, Host,
-    HostCommand, Integrity, IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState, Loan,
-    NamedSnapshot, NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand,
+    Accepted, ArchiveCommand, ArchiveWait, BindingBasis, CallId, CatalogCommand, CatalogRecord,
+    ClusterState, Command, DeferredComparison, Effect, ForkRequest, FoundManifest, FoundSnapshot,
+    Host, HostCommand, Integrity, IntegrityCommand, InvalidTimelineId, Lease, LeaseId, LeaseState,
+    Loan, NamedSnapshot, NewSession, Outcome, PlacementCommand, RecordHint, RecoveryCommand,
     RecoveryPhase, RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions,
     ResumePlan, ResumeStage, Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult,
     Session, SessionCommand, SessionEvent, SessionSpec, Source, StartFailure, StoreCommand,

@@ -134,8 +134,7 @@ impl SnapshotEngine {
         report_page: impl Fn(),
     ) -> Result<ListedSession, StallError> {
         let (operation, keys) = (Operation::new(&self.shared), &self.shared.keys);
-        let (prefix, key) = (keys.format_session_prefix(&id), keys.format_tombstone_key(&id));
-        let lookup = operation.retry(&key, || self.has_tombstone(&id));
+        let (prefix, lookup) = (keys.format_session_prefix(&id), self.find_tombstone(&id));
         let (mut lengths, has_tombstone) =
             futures::try_join!(operation.list_objects_with_progress(&prefix, report_page), lookup)?;
         lengths.retain(|key, _| keys.parse_session_key(key).is_some());

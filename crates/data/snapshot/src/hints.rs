@@ -16,7 +16,7 @@ use crate::format::{decode_hashed_record, encode_hashed_record};
 use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
-const MAGIC: &[u8; 4] = b"SPHN";
+pub(crate) const MAGIC: &[u8; 4] = b"SPHN";
 /// The key and length of a session's latest manifest, and of its parent.
 const SNAPSHOTS: &str = "snapshots";
 /// A session's [`RecordHint`], from a replica.
@@ -109,7 +109,10 @@ impl Operation<'_> {
     }
 
     /// Returns `None` if the hint is missing, or if its reads keep failing while the marker is readable.
-    async fn read_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, StallError> {
+    pub(crate) async fn read_hint<T: DeserializeOwned>(
+        &self,
+        key: &str,
+    ) -> Result<Option<T>, StallError> {
         let mut backoff = self.engine.create_backoff();
         for _ in 0..MAX_READ_ATTEMPTS {
             let cause = match self.send(self.engine.store.get(key, None)).await {

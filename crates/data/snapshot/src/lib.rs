@@ -4,6 +4,7 @@
 //! template. `docs/storage.md#format` specifies the format and the rules for callers.
 
 mod cache;
+mod catalog_records;
 mod collection;
 mod config;
 mod counter_floor;
@@ -36,6 +37,7 @@ pub use cache::{
     CachePin, DurablePin, ErasedFiles, ObjectCache, ResidentPacks, SpaceClaim,
     format_cache_file_name,
 };
+pub use catalog_records::{CatalogListing, CatalogRecordKey};
 pub use collection::StoredObject;
 pub use config::{EngineConfig, UploadOrder};
 pub use discovery::ListedSession;

@@ -113,6 +113,12 @@ impl SnapshotEngine {
         Ok(ids)
     }
 
+    /// Like [`Self::has_tombstone`], and retries failed requests until they stall.
+    pub async fn find_tombstone(&self, session: &SessionId) -> Result<bool, StallError> {
+        let key = self.shared.keys.format_tombstone_key(session);
+        Operation::new(&self.shared).retry(&key, || self.has_tombstone(session)).await
+    }
+
     /// Returns whether `session` has a tombstone. Sends one request, without retries.
     pub async fn has_tombstone(&self, session: &SessionId) -> Result<bool, StoreError> {
         let key = self.shared.keys.format_tombstone_key(session);

@@ -296,6 +296,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r30_restart_resets_pin_age", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_rollback_pins_no_template", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r30_unreadable_file_has_no_pin", "testing/sim/tests/orderings/pin_evidence.rs"),
+    expect_test("r36_catalog_is_only_in_log", "testing/sim/tests/recovery/forks.rs"),
     expect_test("r35_loan_claims_later_captures", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test("r35_purge_trusts_listing", "testing/sim/tests/orderings/pin_evidence.rs"),
     expect_test(

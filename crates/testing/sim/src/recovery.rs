@@ -18,6 +18,14 @@ impl Cluster {
         self.list_replicas().for_each(|node| self.start_node(node));
     }
 
+    /// Removes the store's records of named snapshots and forks, as if release 0cb8704b had created those.
+    pub fn remove_catalog_records(&self) {
+        self.monitor().state.lock().catalog.may_lack_records = true;
+        for key in self.store().list_keys().iter().filter(|key| key.contains("/catalog/")) {
+            self.store().remove_object(key);
+        }
+    }
+
     /// Like [`Self::restore_backup`], after the loss of the archived log.
     pub fn import_backup(&self, backup: Bytes) {
         self.set_recovery_options(RecoveryOptions {

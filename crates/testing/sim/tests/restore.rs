@@ -58,8 +58,10 @@ fn import_loses_no_saved_snapshot_and_no_vm() {
         IMPORT,
         &[
             "delete_after_backup_recovered",
+            "fork_after_backup_recovered",
             "fork_snapshot_recovered",
             "import_lacks_fork",
+            "named_snapshot_after_backup_recovered",
             "session_after_backup_recovered",
         ],
     );

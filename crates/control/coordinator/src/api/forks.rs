@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use sandplane_encoding::Numbered;
@@ -23,6 +23,7 @@ use super::resume::{ResumeError, ResumeRequest, resume};
 use super::scope::{qualify_name, to_visible_name};
 use super::sessions::{check_metadata_size, read_after_commit};
 use super::wait::wait_for_archived_save;
+use crate::catalog_records::store_fork_record;
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -83,7 +84,11 @@ pub(super) async fn fork_session(
         start_child(&node, &id).await.err().map(|error| (to_visible_name(&id), error))
     };
     let results = stream::iter(started_ids).map(start).buffer_unordered(MAX_CONCURRENT_STARTS);
-    let start_errors = results.collect::<Vec<_>>().boxed().await.into_iter().flatten().collect();
+    let (results, record_result) =
+        join(results.collect::<Vec<_>>().boxed(), store_fork_record(&node, &request.ids).boxed())
+            .await;
+    record_result?;
+    let start_errors = results.into_iter().flatten().collect();
     let mut sessions = Vec::new();
     for id in &request.ids {
         sessions.push(read_archived_child(&node, id).await?);

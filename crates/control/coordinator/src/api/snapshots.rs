@@ -17,6 +17,7 @@ use super::commit;
 use super::conversions::to_api_error;
 use super::listing::{parse_list_query, resolve_page_size};
 use super::scope::{get_tenant, qualify_name, to_visible_name};
+use crate::catalog_records::store_name_record;
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -69,6 +70,7 @@ pub(super) async fn create_snapshot(
         return Err(to_api_error(Refusal::SnapshotExists(name)));
     }
     node.wait_for_archive(snapshot.generation, ARCHIVE_TIMEOUT).await?;
+    store_name_record(&node, &name).await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(snapshot)))
 }
 
@@ -144,7 +146,7 @@ pub(super) async fn delete_snapshot(
             )))
         }
         Err(refusal) if query.generation.is_none() => Err(to_api_error(refusal)),
-        _ => Ok(StatusCode::NO_CONTENT),
+        _ => store_name_record(&node, &name).await.map(|()| StatusCode::NO_CONTENT),
     }
 }
 

@@ -16,10 +16,9 @@ use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::ObjectRoots;
 use sandplane_testpoint::is_bug_planted;
 
-use crate::controllers::archive::has_unarchived_commands;
+use crate::controllers::archive::wait_for_archived_state;
 use crate::controllers::recovery::store_witnesses::is_store_trusted;
 use crate::controllers::recovery::wait_for_engine;
-use crate::handle::ARCHIVE_TIMEOUT;
 use crate::log_comparison::ComparisonStage;
 use crate::node::Node;
 use crate::tombstones::check_store_with_timeout;
@@ -130,12 +129,8 @@ async fn read_archived_state(
         return Err(create_error("the host has followed another log than this replica's"));
     }
     node.replica.wait_until_applied(index).await;
-    // Entries without a command are not archived.
-    while node.archive.get_index() < index
-        && has_unarchived_commands(node)
-        && !is_bug_planted("r30_purge_precedes_archive")
-    {
-        node.wait_for_archive(node.archive.get_index().next(), ARCHIVE_TIMEOUT).await?;
+    if !is_bug_planted("r30_purge_precedes_archive") {
+        wait_for_archived_state(node, index).await?;
     }
     Ok(state)
 }

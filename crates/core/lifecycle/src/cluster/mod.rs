@@ -33,6 +33,7 @@ pub use self::catalog::command::CatalogCommand;
 pub use self::catalog::entries::{SavePoint, Source};
 pub use self::catalog::forks::ForkRequest;
 pub use self::catalog::loans::Loan;
+pub use self::catalog::records::CatalogRecord;
 pub use self::catalog::snapshots::NamedSnapshot;
 pub use self::catalog::template_damage::TemplateDamage;
 pub use self::command::Command;

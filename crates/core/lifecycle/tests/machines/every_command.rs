@@ -54,6 +54,7 @@ define_kinds! {
     }
     it in Command::Recovery(RecoveryCommand::Recover(it)) => RecoveryStep {
         Begin RecordSnapshots StartAdoption Finish RecordSearch RecordTemplate ApplyHints RecordRegion RecordRemovals
+        RecordCatalogEntry
     }
     it in Command::Recovery(RecoveryCommand::Replay(it)) => ReplayStep {
         AppendImage InstallImage StartSurvey RecordEvidence Conclude AdmitHosts AdmitClients AllowRollbacks StartImport
@@ -460,12 +461,42 @@ impl Recorder {
         apply_step(self, ReplayStep::AllowRollbacks(floor));
     }
 
+    /// Returns the records of a fork and a named snapshot that the state lacks.
+    fn create_later_records(&self) -> [CatalogRecord; 2] {
+        let (mut state, index) = (self.fixture.state.clone(), self.fixture.index);
+        let point = SavePoint { session: get_session_id(), index: LogIndex(0), rollback_count: 0 };
+        let (ids, name) = (vec![parse_name("child")], parse_name::<SnapshotName>("n"));
+        let fork = CatalogCommand::Fork(ForkRequest {
+            point: point.clone(),
+            ids: ids.clone(),
+            metadata: None,
+            lookup_index: None,
+            idle_timeout: Some(TIME),
+            priority: None,
+            body_hash: Some(1),
+        });
+        let creation = CatalogCommand::CreateSnapshot {
+            point,
+            name: name.clone(),
+            request_id: CallId(1),
+            replace: false,
+            name_fence: None,
+        };
+        state.apply(Term(1), index.next(), fork.into()).0.expect("the session is saved");
+        state.apply(Term(1), index.next().next(), creation.into()).0.expect("the name is unused");
+        [
+            state.create_fork_record(&ids).expect("the child exists"),
+            state.create_name_record(&name, index),
+        ]
+    }
+
     fn record_import(&mut self) {
         let session = get_session_id;
         self.apply(Command::Initialize(parse_name("cluster-0")));
         self.create_saved_session();
         let (hint, saved) =
             (self.fixture.get_session().to_record_hint(), self.fixture.get_session().saved_id());
+        let records = self.fixture.state.has_version6_rules().then(|| self.create_later_records());
         let create_manifest = |sequence, manifest| {
             let id = SnapshotId { sequence, ..saved.expect("the session is saved") };
             let snapshot = SnapshotRef {
@@ -488,6 +519,9 @@ impl Recorder {
         let apply_step = |recorder: &mut Self, step| recorder.apply(RecoveryCommand::Recover(step));
         apply_step(self, RecoveryStep::Begin { unix_micros: 1, lease_duration: TIME });
         self.register_hosts();
+        for record in records.into_iter().flatten() {
+            apply_step(self, RecoveryStep::RecordCatalogEntry(record.into()));
+        }
         apply_step(self, RecoveryStep::RecordTemplate(create_build(1).into()));
         apply_step(
             self,

@@ -121,6 +121,11 @@ impl KeySpace {
             .collect()
     }
 
+    /// Returns the prefix of the records of named snapshots and forks.
+    pub(crate) fn format_catalog_prefix(&self) -> String {
+        format!("{}/catalog/", self.format_root("catalog"))
+    }
+
     pub(crate) fn format_template_record_prefix(&self) -> String {
         format!("{}/registrations/", self.format_root(self.cluster.as_str()))
     }

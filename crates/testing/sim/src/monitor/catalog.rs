@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sandplane_lifecycle::{
     CatalogCommand, ClusterState, Command, DeadReason, LogIndex, Outcome, Session, SessionId,
-    SnapshotId, SnapshotName, Template,
+    SnapshotId, SnapshotName, SnapshotRef, Template,
 };
 use sandplane_testpoint::record_coverage;
 
@@ -19,6 +19,10 @@ use super::{Finding, MonitorState, find_activated_vm, require};
 pub(crate) struct CatalogTruth {
     /// The parent's saved snapshot at the creation of each entry.
     entries: BTreeMap<LogIndex, VerifiedSnapshot>,
+    /// The same by the snapshot, since an import gives a recovered entry a new index.
+    snapshots: BTreeMap<SnapshotRef, VerifiedSnapshot>,
+    /// Whether the store may lack the record of a confirmed name or fork, or an import could not apply it.
+    pub(crate) may_lack_records: bool,
     /// Every session of which an entry was created.
     parents: BTreeSet<SessionId>,
     /// The named snapshots of the lost clusters that the latest restored backup lacks.
@@ -53,8 +57,14 @@ impl CatalogTruth {
         }
     }
 
-    /// Accepts that an import has lost the names that its backup lacks, but none of their objects.
-    pub(super) fn observe_import(&mut self) {
+    /// Notes the names that the import with the result `state` has lost. It must keep their objects.
+    pub(super) fn observe_import(&mut self, state: &ClusterState) {
+        self.may_lack_records |= !state.has_version6_rules();
+        for named in state.list_snapshots(None) {
+            let entry = self.snapshots.get(named.get_snapshot()).cloned();
+            self.entries.extend(entry.map(|entry| (named.get_source().entry, entry)));
+        }
+        self.unbacked_snapshots.retain(|name, _| state.require_snapshot(name).is_err());
         self.lost_names = self.unbacked_snapshots.keys().cloned().collect();
         let keys = self.unbacked_snapshots.values().flat_map(|snapshot| snapshot.keys.iter());
         self.orphaned_keys.extend(keys.cloned());
@@ -103,6 +113,10 @@ impl MonitorState {
             {
                 record_coverage("child_has_entry");
             }
+            self.catalog.may_lack_records |= !self.committed.has_version6_rules();
+            let record = self.committed.get_record(&parent);
+            let snapshot = record.and_then(|record| Some(record.saved()?.snapshot.clone()));
+            self.catalog.snapshots.extend(snapshot.map(|snapshot| (snapshot, saved.clone())));
             self.catalog.entries.insert(accepted.index, saved);
             self.catalog.parents.insert(parent);
         }

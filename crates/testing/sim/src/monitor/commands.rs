@@ -121,7 +121,7 @@ impl Monitor {
                 return;
             }
             if phase == Some(RecoveryPhase::Adopting) {
-                catalog.observe_import();
+                catalog.observe_import(committed);
             }
             for (id, truth) in sessions {
                 let record = committed.get_record(id);

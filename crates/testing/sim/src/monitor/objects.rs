@@ -125,10 +125,10 @@ fn check_object_change(
     );
     let is_needed = || match truth {
         Some(truth) => truth.saved.as_ref().is_some_and(|it| it.keys.contains(key)),
-        // A replica deletes its challenge, and trims the archived log.
+        // A replica deletes its challenge and obsolete records of the catalog, and trims the archived log.
         // `check_template_object` examines the objects of templates.
         None => {
-            !matches!(key.split('/').nth(2), Some("replicas" | "templates"))
+            !matches!(key.split('/').nth(2), Some("catalog" | "replicas" | "templates"))
                 && !key.starts_with("archive/")
         }
     };

@@ -177,10 +177,19 @@ impl Monitor {
             return Ok(());
         }
         let has_contents = record.saved().is_some() || find_activated_vm(record).is_some();
+        // The record of a fork has no `metadata`, which only its own snapshot or VM brings back.
+        let mut expected_spec = SessionSpec::clone(&lost.spec);
+        if !lost.is_in_backup
+            && record.saved_id() == Some(SnapshotId::INHERITED)
+            && record.spec().metadata.is_empty()
+            && find_activated_vm(record).is_none()
+        {
+            expected_spec.metadata = Default::default();
+        }
         require!(
             !has_contents
                 || record.dead_reason() == Some(DeadReason::Deleted)
-                || has_same_parameters(record.spec(), &lost.spec),
+                || has_same_parameters(record.spec(), &expected_spec),
             P1,
             "session_parameters_lost",
             "the session was recovered with {:?}, but had {:?}",

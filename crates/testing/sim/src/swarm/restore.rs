@@ -106,6 +106,9 @@ impl Plan {
                             cluster.get_machine(replica).step_wall_clock(BACKWARD_CLOCK_STEP);
                         }
                     }
+                    if is_archive_lost && self.seed % 4 >= 2 {
+                        cluster.remove_catalog_records();
+                    }
                     let backup = backups.choose(&mut rng).expect("there is a first backup");
                     self.run_recovery(cluster, restore, backup.clone(), &mut rng).await;
                     cluster.wait_until(world.now() + bound, || check_admission(cluster)).await?;

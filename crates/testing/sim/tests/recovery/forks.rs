@@ -60,11 +60,87 @@ fn replay_keeps_a_fork_and_a_snapshot_that_the_backup_lacks() {
 }
 
 #[test]
+fn import_has_the_names_and_forks_that_were_confirmed_after_its_backup() {
+    let steps = async |script: &Script| {
+        let client = &script.client;
+        let create_snapshot = async |name: &str| {
+            let request =
+                CreateSnapshot { replace: true, ..CreateSnapshot::new(name.parse().unwrap()) };
+            client.create_snapshot(&script.id, request).await.unwrap();
+        };
+        script.create_idle_session(7).await;
+        for name in ["kept", "replaced", "deleted"] {
+            create_snapshot(name).await;
+        }
+        let backup = client.export_backup().await.unwrap();
+        client.open_guest(&script.id).write(Device::Disk, 0, vec![8].into()).await.unwrap();
+        for name in ["replaced", "added", "temporary"] {
+            create_snapshot(name).await;
+        }
+        for name in ["deleted", "temporary"] {
+            client.delete_snapshot(&name.parse().unwrap()).await.unwrap();
+        }
+        let ids = ["child", "removed"].map(|id| id.parse::<SessionId>().unwrap());
+        let request = ForkSession { ids: ids.to_vec(), idle: true, ..ForkSession::default() };
+        client.fork_session(&script.id, &request).await.unwrap();
+        for id in [&ids[1], &script.id] {
+            client.delete_session(id, None).await.unwrap();
+        }
+        // The second import finds the records of the first one's cluster too.
+        for _ in 0..2 {
+            script.cluster.import_backup(backup.clone());
+            wait_for_sweeps(script).await;
+        }
+        let mut values = Vec::new();
+        for name in ["kept", "replaced", "deleted", "added", "temporary"] {
+            let id = format!("from-{name}").parse().unwrap();
+            let request = CreateSession { snapshot: name.parse().ok(), ..CreateSession::new(id) };
+            client.create_session(&request).await.ok();
+            values.push(read_first_bytes(script, &request.id).await);
+        }
+        for id in &ids {
+            let exists = client.get_session(id).await.is_ok();
+            values.push(if exists { read_after_rollback(script, id).await } else { None });
+        }
+        values
+    };
+    assert_result(None, steps, vec![Some(7), Some(8), None, Some(8), None, Some(8), None]);
+    let expected = vec![Some(7), Some(7), Some(7), None, None, None, None];
+    assert_result(Some("r36_catalog_is_only_in_log"), steps, expected);
+}
+
+#[test]
+fn sweep_leaves_one_record_of_a_name_and_none_of_a_deleted_fork() {
+    let steps = async |script: &Script| {
+        let (client, name): (_, SnapshotName) = (&script.client, "named".parse().unwrap());
+        script.create_idle_session(7).await;
+        client.create_snapshot(&script.id, CreateSnapshot::new(name.clone())).await.unwrap();
+        client.delete_snapshot(&name).await.unwrap();
+        let child = replace_by_fork(script).await;
+        let count_records = async || {
+            wait_for_sweeps(script).await;
+            script
+                .cluster
+                .store()
+                .list_keys()
+                .iter()
+                .filter(|key| key.contains("/catalog/"))
+                .count()
+        };
+        let count_with_fork = count_records().await;
+        client.delete_session(&child, None).await.unwrap();
+        (count_with_fork, count_records().await)
+    };
+    assert_result(None, steps, (2, 1));
+}
+
+#[test]
 fn import_keeps_the_packs_of_a_deleted_parent_whose_fork_it_does_not_know() {
     let steps = async |script: &Script| {
         script.create_idle_session(7).await;
         let backup = script.client.export_backup().await.unwrap();
         let child = replace_by_fork(script).await;
+        script.cluster.remove_catalog_records();
         script.cluster.import_backup(backup);
         wait_for_sweeps(script).await;
         read_after_rollback(script, &child).await
@@ -81,6 +157,7 @@ fn import_keeps_the_cached_packs_of_a_deleted_parent_whose_fork_it_does_not_know
         let child = replace_by_fork(script).await;
         let key = script.find_key(|key| key.contains("/sessions/s/") && key.ends_with(".pack"));
         script.cluster.damage_object(&key, ObjectDamage::InvertedByte(10));
+        script.cluster.remove_catalog_records();
         script.cluster.import_backup(backup);
         wait_for_sweeps(script).await;
         // This asks the host for a repair.
@@ -119,6 +196,7 @@ fn import_recovers_a_running_fork_without_a_snapshot_of_its_own() {
                 }
             };
             set_uploads_denied(true);
+            cluster.remove_catalog_records();
             script.import_backup(backup).await;
             script.wait_for_state(|state| state.get_session(&child).is_some()).await;
             for host in [1, 2].map(Node::Host).into_iter().filter(|_| is_vm_lost) {

@@ -97,6 +97,19 @@ fn get_known_end(cluster: &ClusterHandle, timeline: TimelineId) -> Option<Archiv
     cluster.archive.get_end().filter(|end| end.position.timeline == timeline)
 }
 
+/// Waits until each command up to `index` is archived. Entries without a command are not archived.
+pub(crate) async fn wait_for_archived_state(
+    cluster: &ClusterHandle,
+    index: LogIndex,
+) -> Result<(), sandplane_protocol::ApiError> {
+    while cluster.archive.get_index() < index && has_unarchived_commands(cluster) {
+        cluster
+            .wait_for_archive(cluster.archive.get_index().next(), crate::handle::ARCHIVE_TIMEOUT)
+            .await?;
+    }
+    Ok(())
+}
+
 pub(crate) fn has_unarchived_commands(cluster: &ClusterHandle) -> bool {
     cluster.read(ClusterState::get_archived_timeline).is_some_and(|timeline| {
         let end = get_known_end(cluster, timeline);

@@ -23,6 +23,7 @@ use super::{
     MAX_RETRY_DELAY, POLL_INTERVAL, STORE_TIMEOUT, choose_counter_floor, get_adoption_period,
     read_recovered_state, wait_for_engine,
 };
+use crate::catalog_records::recover_catalog;
 use crate::node::Node;
 
 const MAX_CONCURRENT_SEARCHES: usize = 64;
@@ -155,6 +156,7 @@ pub(crate) async fn check_marker(engine: &SnapshotEngine) -> Result<(), Recovery
 /// Records what the store has of every session that is in it or in the state.
 async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
     check_marker(engine).await?;
+    recover_catalog(node, engine).await?;
     let state = node.read(Clone::clone);
     let mut unlisted_ids: BTreeSet<_> =
         state.list_sessions(None, None, None).map(|session| session.id().clone()).collect();

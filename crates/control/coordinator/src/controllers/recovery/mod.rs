@@ -3,7 +3,7 @@
 mod evidence;
 mod gate;
 pub(crate) mod host_stores;
-mod importer;
+pub(crate) mod importer;
 pub(crate) mod joint_restart;
 mod replay;
 pub(crate) mod store_binding;

@@ -111,6 +111,18 @@ impl Session {
         extension.recovery.platform = inheritance.platform.clone();
     }
 
+    /// Returns what it has inherited, until it saves a snapshot of its own.
+    pub(super) fn get_inheritance(&self) -> Option<Inheritance> {
+        let saved = self.saved().filter(|saved| saved.id == SnapshotId::INHERITED)?;
+        Some(Inheritance {
+            spec: self.spec.clone(),
+            snapshot: saved.snapshot.clone(),
+            unix_millis: saved.unix_millis,
+            platform: self.extension().recovery.platform.clone(),
+            source: self.extension().catalog.source.clone()?,
+        })
+    }
+
     /// Drops what a failed create has inherited.
     pub(crate) fn release_unused_source(&mut self) {
         if !self.exists() && self.get_source().is_some() {
@@ -152,10 +164,7 @@ impl Transaction<'_> {
         if let SnapshotOrigin::Session { session, id } = &saved.snapshot.origin {
             lenders.insert(session.clone(), *id);
         }
-        let index = self.index();
-        let catalog = &mut self.state.catalog;
-        catalog.loans.extend(lenders.keys().map(|lender| (lender.clone(), index)));
-        catalog.entries.insert(index, Entry { lenders, ..Entry::default() });
+        let index = self.insert_entry(lenders);
         Ok(Inheritance {
             spec: parent.spec.clone(),
             snapshot: saved.snapshot.clone(),
@@ -168,6 +177,15 @@ impl Transaction<'_> {
                 fork_body_hash: None,
             }),
         })
+    }
+
+    /// Adds an entry without a name or a child, and returns its id.
+    pub(super) fn insert_entry(&mut self, lenders: OrdMap<SessionId, SnapshotId>) -> LogIndex {
+        let index = self.index();
+        let catalog = &mut self.state.catalog;
+        catalog.loans.extend(lenders.keys().map(|lender| (lender.clone(), index)));
+        catalog.entries.insert(index, Entry { lenders, ..Entry::default() });
+        index
     }
 
     /// Follows the change from `previous` to `session` in the children of their entries.

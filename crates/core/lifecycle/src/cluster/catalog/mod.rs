@@ -6,6 +6,7 @@ pub(crate) mod entries;
 mod fields;
 pub(crate) mod forks;
 pub(crate) mod loans;
+pub(crate) mod records;
 pub(crate) mod snapshots;
 pub(crate) mod tags;
 pub(crate) mod template_damage;

@@ -24,7 +24,7 @@ pub struct NamedSnapshot {
     #[tag(2, required)]
     pub(crate) inheritance: Inheritance,
     #[tag(3, required)]
-    request_id: CallId,
+    pub(super) request_id: CallId,
     #[tag(4)]
     damage_report_index: Option<LogIndex>,
 }
@@ -153,10 +153,25 @@ impl Transaction<'_> {
         if !self.state.catalog.snapshot_names.contains_key(&name) {
             self.state.check_quotas(&point.session, Usage::SNAPSHOT)?;
         }
-        let mut inheritance = self.add_entry(point, Some(name.clone()))?;
-        if let Some(&replaced_id) = self.state.catalog.snapshot_names.get(&name) {
-            self.delete_snapshot(&name, replaced_id);
+        let inheritance = self.add_entry(point, Some(name.clone()))?;
+        self.name_entry(name, inheritance, request_id);
+        Ok(())
+    }
+
+    pub(super) fn delete_current_snapshot(&mut self, name: &SnapshotName) {
+        if let Some(&id) = self.state.catalog.snapshot_names.get(name) {
+            self.delete_snapshot(name, id);
         }
+    }
+
+    /// Gives `name` to the new entry of `inheritance`, and deletes the snapshot that has it.
+    pub(super) fn name_entry(
+        &mut self,
+        name: SnapshotName,
+        mut inheritance: Inheritance,
+        request_id: CallId,
+    ) {
+        self.delete_current_snapshot(&name);
         // The labels are erased with their session.
         Arc::make_mut(&mut inheritance.spec).metadata = Default::default();
         self.state.usage.replace_usage(&name, Usage::ZERO, Usage::SNAPSHOT);
@@ -168,7 +183,6 @@ impl Transaction<'_> {
             request_id,
             damage_report_index: None,
         }));
-        Ok(())
     }
 
     fn get_named_snapshot_mut(&mut self, id: LogIndex) -> Option<&mut NamedSnapshot> {

@@ -78,4 +78,7 @@ pub(crate) struct ClusterFields {
     /// Whether the latest recovery had no archive to replay.
     #[tag(8)]
     pub(crate) is_imported: bool,
+    /// From rules version 6 on, the counter floor that the latest recovery has replaced.
+    #[tag(20)]
+    pub(crate) backup_counter_floor: u64,
 }

@@ -138,6 +138,9 @@ pub enum RecoveryStep {
     /// Adopts the id and the cells of the region that the store records, unless the backup's are later.
     #[tag(8)]
     RecordRegion(crate::ClusterId, crate::Region),
+    /// Applies the store's record of a name or a fork, before the search. It needs rules version 6.
+    #[tag(20)]
+    RecordCatalogEntry(Box<crate::CatalogRecord>),
     /// Deletes the tenants and revokes the keys that the store records so. Only rules version 6 writes such records.
     #[tag(9)]
     RecordRemovals(Vec<crate::TenantName>, Vec<crate::KeyHash>),
@@ -300,6 +303,13 @@ impl Transaction<'_> {
                 self.record_removals(&tenants, keys);
                 phase
             }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordCatalogEntry(record),
+            ) => {
+                self.recover_catalog_record(*record);
+                phase
+            }
             (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {
                 hints.into_iter().for_each(|hint| self.add_record_hint(hint));
                 phase
@@ -322,6 +332,9 @@ impl Transaction<'_> {
     /// Also forgets every VM. Hosts report the ones that still exist as unassigned.
     fn raise_counters(&mut self, unix_micros: u64) {
         let floor = self.state.compute_counter_floor(unix_micros);
+        if self.state.has_version6_rules() {
+            self.state.recovery.backup_counter_floor = self.state.counter_floor;
+        }
         (self.state.counter_floor, self.state.recovery.lost_log_index) = (floor, None);
         self.state.recovery.unapplied_hints.clear();
         let is_version4 = self.state.rules_version >= RulesVersion::Version4;

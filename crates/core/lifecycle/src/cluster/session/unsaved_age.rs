@@ -17,7 +17,7 @@ impl Session {
         self.extension().max_unsaved_age_generation
     }
 
-    pub(super) fn set_max_unsaved_age(&mut self, age: Option<Duration>) -> Result<(), Refusal> {
+    pub(crate) fn set_max_unsaved_age(&mut self, age: Option<Duration>) -> Result<(), Refusal> {
         if let Some(age) = age.filter(|&age| age > MAX_TIMEOUT) {
             return Err(Refusal::OutOfRange(format!(
                 "max_unsaved_age is {age:?}, but must be at most {MAX_TIMEOUT:?}; 0 turns it off"

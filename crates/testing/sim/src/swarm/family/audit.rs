@@ -6,6 +6,7 @@ use futures::future::join_all;
 use sandplane_client::ClientError;
 use sandplane_lifecycle::{SessionId, SnapshotName};
 
+use super::model::FamilyModel;
 use super::{Family, MAX_THINK_TIME};
 use crate::Invariant;
 
@@ -26,14 +27,18 @@ impl Family<'_> {
         }
     }
 
-    /// Removes from the model what an import cannot find: the names that its backup lacks, and the
-    /// sessions without a saved snapshot or a VM. The monitor has checked each of those losses.
+    /// Removes from the model what an import cannot find: the created sessions without a snapshot or a VM of their
+    /// own, and the names and forks without a record. The monitor has checked each of those losses.
     fn remove_lost_members(&self) {
         let (state, mut model) = (self.cluster.monitor().state.lock(), self.model.lock());
-        model.snapshots.retain(|name, _| !state.catalog.lost_names.contains(name));
-        model.live_ids.retain(|id| {
+        let (FamilyModel { snapshots, live_ids, fork_ids, .. }, catalog) =
+            (&mut *model, &state.catalog);
+        snapshots
+            .retain(|name, _| !(catalog.may_lack_records && catalog.lost_names.contains(name)));
+        live_ids.retain(|id| {
             let truth = &state.sessions[id];
             truth.lost_record.is_none()
+                || (fork_ids.contains(id) && !catalog.may_lack_records)
                 || truth.saved.is_some()
                 || state.committed.get_session(id).is_some()
         });

@@ -330,6 +330,7 @@ impl<'a> Family<'a> {
         let fork = || self.client.fork_session(parent, &request);
         let contents = self.model_entry(parent, self.repeat_call(fork)).await?;
         record_coverage("session_forked");
+        self.model.lock().fork_ids.extend(request.ids.iter().cloned());
         for id in &request.ids {
             self.model.lock().add_session(id.clone(), contents.clone());
         }

@@ -89,6 +89,8 @@ impl Contents {
 pub(super) struct FamilyModel {
     /// Every session whose creation was acknowledged.
     pub(super) sessions: BTreeMap<SessionId, Contents>,
+    /// Those that a fork has created.
+    pub(super) fork_ids: BTreeSet<SessionId>,
     /// Those for which no delete was sent.
     pub(super) live_ids: Vec<SessionId>,
     /// The acknowledged snapshots for which no delete was sent.
