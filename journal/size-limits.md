@@ -8,6 +8,7 @@
 | Policies in an image | Referring to the previous record fails when the ids of two families alternate. Hashing the contents reads 130 KB for each fork. | The first record has the policy, and later ones its index, found by its address. |
 | Policies in memory | A pointer in each packed record costs all sessions 8 bytes. | A session with a policy above 512 bytes stays unpacked. |
 | Assignments | A page would omit a VM whose latest change is in a later page, while the host's applied index claimed its earlier change (R25, R37). Sharing within a message does not help distinct policies. | The update stays atomic, and its limit is that of a host's VMs: 1 GiB for 7,500 of the largest. Such a message still delays that host's heartbeats by its transfer time. |
+| Replies to forks and batches | Refusing them would break valid requests, and a budget of bytes would let one slow reader hold it. | Sessions share their policy's lists, and a reply serializes each when the connection takes it. |
 | Lists of idle sessions | An index costs memory and loading time for the most common state. Empty pages with a cursor would mislead earlier routers on ordinary data. | The record's first byte tells its state, and one scan at a time runs on a compute thread. |
 
 ## Binding tokens of a revoked key

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 const MAX_NAME_BYTES: usize = 253;
 const MAX_LABEL_BYTES: usize = 63;
@@ -125,10 +126,16 @@ impl From<Destination> for String {
     }
 }
 
-/// At most [`Self::MAX_LENGTH`] destinations.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// At most [`Self::MAX_LENGTH`] destinations. Clones share them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "Vec<Destination>")]
-pub struct DestinationList(Vec<Destination>);
+pub struct DestinationList(Option<Arc<[Destination]>>);
+
+impl Serialize for DestinationList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.as_slice().serialize(serializer)
+    }
+}
 
 impl DestinationList {
     /// The limit on a list's length.
@@ -136,12 +143,12 @@ impl DestinationList {
 
     /// Returns the destinations in their original order.
     pub fn as_slice(&self) -> &[Destination] {
-        &self.0
+        self.0.as_deref().unwrap_or_default()
     }
 
     /// Returns whether an address or a range matches `address`.
     pub fn contains_address(&self, address: Ipv4Addr) -> bool {
-        self.0.iter().any(|destination| match destination {
+        self.as_slice().iter().any(|destination| match destination {
             Destination::Address(listed) => *listed == address,
             Destination::Range(range) => range.contains(&IpAddr::V4(address)),
             Destination::Domain(_) | Destination::Subdomains(_) => false,
@@ -150,7 +157,7 @@ impl DestinationList {
 
     /// Returns whether a domain or a wildcard matches `name`.
     pub fn contains_name(&self, name: &DomainName) -> bool {
-        self.0.iter().any(|destination| match destination {
+        self.as_slice().iter().any(|destination| match destination {
             Destination::Domain(listed) => listed == name,
             Destination::Subdomains(parent) => {
                 name.0.strip_suffix(&parent.0).is_some_and(|prefix| prefix.ends_with('.'))
@@ -163,7 +170,7 @@ impl DestinationList {
     pub fn has_names(&self) -> bool {
         let is_name =
             |entry| matches!(entry, &Destination::Domain(_) | &Destination::Subdomains(_));
-        self.0.iter().any(is_name)
+        self.as_slice().iter().any(is_name)
     }
 }
 
@@ -172,7 +179,8 @@ impl TryFrom<Vec<Destination>> for DestinationList {
 
     fn try_from(destinations: Vec<Destination>) -> Result<Self, Self::Error> {
         match destinations.len() {
-            ..=Self::MAX_LENGTH => Ok(Self(destinations)),
+            0 => Ok(Self(None)),
+            1..=Self::MAX_LENGTH => Ok(Self(Some(destinations.into()))),
             length => Err(InvalidNetworkPolicy::Length(length)),
         }
     }
@@ -195,8 +203,8 @@ impl NetworkPolicy {
     /// The policy that refuses every destination.
     pub const CLOSED: Self = Self {
         allow_internet_access: false,
-        allow_out: DestinationList(Vec::new()),
-        deny_out: DestinationList(Vec::new()),
+        allow_out: DestinationList(None),
+        deny_out: DestinationList(None),
     };
 
     /// Returns about the length of its encoding, or more for addresses.
@@ -205,7 +213,7 @@ impl NetworkPolicy {
             Destination::Domain(name) | Destination::Subdomains(name) => name.0.len() + 5,
             Destination::Address(_) | Destination::Range(_) => size_of::<Destination>(),
         };
-        self.allow_out.0.iter().chain(&self.deny_out.0).map(count_bytes).sum()
+        self.allow_out.as_slice().iter().chain(self.deny_out.as_slice()).map(count_bytes).sum()
     }
 }
 
@@ -236,7 +244,7 @@ mod tests {
 
     #[test]
     fn wildcard_matches_only_subdomains() {
-        let list = DestinationList(vec!["*.git.example".parse().unwrap()]);
+        let list = DestinationList::try_from(vec!["*.git.example".parse().unwrap()]).unwrap();
         for (name, expected) in [
             ("a.git.example", true),
             ("A.b.GIT.example.", true),

@@ -17,6 +17,7 @@ use sandplane_protocol::api::{
 use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 
 use super::admission::run_batch_item;
+use super::replies::SessionJson;
 use super::scope::qualify_name;
 use super::sessions::{create_session, delete_session, evict_session};
 use crate::node::Node;
@@ -29,7 +30,7 @@ use crate::node::Node;
 pub(super) async fn create_sessions(
     State(node): State<Arc<Node>>,
     JsonBody(batch): JsonBody<Batch<CreateSession>>,
-) -> Result<Json<BatchResults>, ApiError> {
+) -> Result<SessionJson<BatchResults>, ApiError> {
     run_batch(&node, batch, |state, item| async move {
         let (status, Json(session)) = create_session(state, JsonBody(item)).await?;
         Ok((status, Some(session)))
@@ -45,7 +46,7 @@ pub(super) async fn create_sessions(
 pub(super) async fn evict_sessions(
     State(node): State<Arc<Node>>,
     JsonBody(batch): JsonBody<Batch<EvictItem>>,
-) -> Result<Json<BatchResults>, ApiError> {
+) -> Result<SessionJson<BatchResults>, ApiError> {
     run_batch(&node, batch, |state, EvictItem { id, epoch }| async move {
         let (id, body) = (Checked(Path(qualify_name(&id)?)), JsonBody(ExpectedEpoch { epoch }));
         let (status, Json(session)) = evict_session(state, id, body).await?;
@@ -62,7 +63,7 @@ pub(super) async fn evict_sessions(
 pub(super) async fn delete_sessions(
     State(node): State<Arc<Node>>,
     JsonBody(batch): JsonBody<Batch<DeleteItem>>,
-) -> Result<Json<BatchResults>, ApiError> {
+) -> Result<SessionJson<BatchResults>, ApiError> {
     run_batch(&node, batch, |state, DeleteItem { id, epoch }| async move {
         let (id, query) = (Checked(Path(qualify_name(&id)?)), DeleteSession { epoch });
         Ok((delete_session(state, id, DeleteQuery(query)).await?, None))
@@ -75,7 +76,7 @@ async fn run_batch<T: BatchItem, F>(
     node: &Arc<Node>,
     batch: Batch<T>,
     handle_item: impl Fn(State<Arc<Node>>, T) -> F,
-) -> Result<Json<BatchResults>, ApiError>
+) -> Result<SessionJson<BatchResults>, ApiError>
 where
     F: Future<Output = Result<(StatusCode, Option<Session>), ApiError>>,
 {
@@ -89,5 +90,7 @@ where
     let mut results: Vec<_> =
         results.buffer_unordered(node.admission.max_open_batch_items).collect().await;
     results.sort_unstable_by_key(|(index, _)| *index);
-    Ok(Json(BatchResults { results: results.into_iter().map(|(_, result)| result).collect() }))
+    Ok(SessionJson(BatchResults {
+        results: results.into_iter().map(|(_, result)| result).collect(),
+    }))
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, State};
 use futures::future::{join, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -19,6 +18,7 @@ use sandplane_snapshot::check_listable_name;
 
 use super::checkpoint::{save_for_entry, to_entry_error};
 use super::conversions::{is_idle_before_archive, to_api_error};
+use super::replies::SessionJson;
 use super::resume::{ResumeError, ResumeRequest, resume};
 use super::scope::{qualify_name, to_visible_name};
 use super::sessions::{check_metadata_size, read_after_commit};
@@ -71,7 +71,7 @@ pub(super) async fn fork_session(
     State(node): State<Arc<Node>>,
     Checked(Path(parent)): Checked<Path<SessionId>>,
     JsonBody(mut request): JsonBody<api::ForkSession>,
-) -> Result<(StatusCode, Json<api::Forks>), ApiError> {
+) -> Result<(StatusCode, SessionJson<api::Forks>), ApiError> {
     request.ids = request.ids.iter().map(qualify_name).collect::<Result<_, _>>()?;
     request.metadata.iter().try_for_each(check_metadata_size)?;
     for id in &request.ids {
@@ -94,7 +94,7 @@ pub(super) async fn fork_session(
         sessions.push(read_archived_child(&node, id).await?);
     }
     let status = if is_new { StatusCode::CREATED } else { StatusCode::OK };
-    Ok((status, Json(api::Forks { sessions, start_errors })))
+    Ok((status, SessionJson(api::Forks { sessions, start_errors })))
 }
 
 /// Commits the fork, and returns `false` if an earlier request has.

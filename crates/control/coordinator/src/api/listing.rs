@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{RawQuery, State};
 use sandplane_lifecycle::{
     ClusterState, Session, SessionId, SessionSpec, SessionState, TenantName,
@@ -13,6 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use serde::de::DeserializeOwned;
 
 use super::conversions::{describe_session, is_idle_before_archive};
+use super::replies::SessionJson;
 use super::scope::{get_tenant, qualify_name};
 use crate::controllers::recovery::read_recovered_state;
 use crate::node::Node;
@@ -30,7 +30,7 @@ const MAX_PAGE_POLICY_BYTES: usize = 2 * MAX_PAGE_SIZE as usize * SessionSpec::M
 pub(super) async fn list_sessions(
     State(node): State<Arc<Node>>,
     RawQuery(query): RawQuery,
-) -> Result<Json<api::SessionList>, ApiError> {
+) -> Result<SessionJson<api::SessionList>, ApiError> {
     let query: api::ListSessions = parse_list_query(&query.unwrap_or_default())?;
     let limit = resolve_page_size(query.limit)?;
     let cursor = query.cursor.as_ref().map(qualify_name).transpose()?;
@@ -56,7 +56,7 @@ pub(super) async fn list_sessions(
     let sessions = records.iter().map(|session| describe_session(&node, &state, session));
     let sessions: Vec<_> = sessions.collect::<Result<_, _>>()?;
     let next_cursor = sessions.last().filter(|_| has_more).map(|session| session.id.clone());
-    Ok(Json(api::SessionList { sessions, next_cursor }))
+    Ok(SessionJson(api::SessionList { sessions, next_cursor }))
 }
 
 /// Returns the sessions of one page, and whether another follows.

@@ -19,6 +19,7 @@ mod listing;
 mod migration;
 mod network;
 pub(crate) mod problems;
+mod replies;
 mod resume;
 mod rollbacks;
 pub(crate) mod scope;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sandplane_lifecycle::{Destination, DestinationList, NetworkPolicy, SessionId};
-use sandplane_protocol::api::{CreateSession, ForkSession, ListSessions};
+use sandplane_protocol::api::{CreateSession, ForkSession, ListSessions, Session};
 use sandplane_sim::{ClusterConfig, ClusterSimulation, Node, RunOptions};
 
 /// Their policies have more than 32 MiB.
@@ -28,12 +28,21 @@ fn largest_policies_fit_into_a_registration_and_into_the_pages_of_a_list() {
             let request = CreateSession {
                 memory_bytes: size,
                 disk_bytes: size,
-                network: Some(network),
+                network: Some(network.clone()),
                 ..CreateSession::new(id.clone())
             };
             client.create_session(&request).await.unwrap();
             let ids = (0..FORK_COUNT).map(|index| format!("f{index}").parse().unwrap()).collect();
-            client.fork_session(&id, &ForkSession { ids, ..ForkSession::default() }).await.unwrap();
+            // A label that looks like a policy.
+            let metadata =
+                [("network".to_owned(), serde_json::json!(NetworkPolicy::default()).to_string())]
+                    .into();
+            let request = ForkSession { ids, metadata: Some(metadata), ..ForkSession::default() };
+            let forks = client.fork_session(&id, &request).await.unwrap().sessions;
+            let is_intact = |fork: &&Session| {
+                fork.network == network && request.metadata.as_ref() == Some(&fork.metadata)
+            };
+            assert_eq!(forks.iter().filter(is_intact).count(), FORK_COUNT);
 
             cluster.kill_node(Node::Host(1));
             cluster.start_node(Node::Host(1));

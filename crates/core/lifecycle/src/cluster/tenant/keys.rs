@@ -49,9 +49,8 @@ impl ClusterState {
 
     /// Returns the ids of the keys that were revoked after `since_index` and up to `index`, for the hosts.
     pub fn list_revoked_key_ids(&self, since_index: LogIndex, index: LogIndex) -> Vec<u64> {
-        let revocations = self.tenant.revocations.iter().rev();
-        let revocations = revocations.take_while(|(revoked_at, _)| *revoked_at > since_index);
-        revocations.filter(|(revoked_at, _)| *revoked_at <= index).map(|(_, id)| *id).collect()
+        let revocations = self.tenant.revocations.range((since_index.next(), 0)..);
+        revocations.take_while(|(revoked_at, _)| *revoked_at <= index).map(|(_, id)| *id).collect()
     }
 }
 
