@@ -1,7 +1,5 @@
 //! Serving the page faults of one VM.
 
-use std::sync::atomic::Ordering;
-
 use roaring::RoaringBitmap;
 use sandplane_testpoint::record_coverage;
 use sandplane_vm::PageFault;
@@ -12,9 +10,6 @@ use crate::io::{IoClass, MAX_FAULT_FRAMES, hold_during_install};
 use crate::store::reader::PackPages;
 use crate::store::requests::Operation;
 use crate::{PageLoader, RestoreError};
-
-/// A VM is promoted at this many faults that the store had to serve.
-const PROMOTION_FAULT_COUNT: u32 = 3;
 
 /// The extent of the latest read-around, which doubles while faults are sequential.
 #[derive(Default)]
@@ -85,10 +80,7 @@ impl PageLoader {
         }
         let expects_peer = operation.expects_peer_read(&pack.writer);
         let uses_store = !self.peer.as_ref().is_some_and(|peer| peer.has_served_all_urgent_reads());
-        if (uses_store || !expects_peer)
-            && self.store_fault_count.fetch_add(1, Ordering::Relaxed) >= PROMOTION_FAULT_COUNT - 1
-        {
-            self.promote();
+        if (uses_store || !expects_peer) && self.promotion.record_store_fault() {
             self.engine.io.window.pace_repeated_fault().await;
         }
         // Another round trip to a peer costs less than decoding pages that the guest may not need.

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future;
@@ -16,6 +16,7 @@ use sandplane_vm::{Geometry, Pager};
 use super::deferral::Deferral;
 use super::faults::ReadAround;
 use super::install::InstallQueue;
+use super::promotion::Promotion;
 use super::source::PageSource;
 use super::tiers::Tier;
 use crate::engine::Shared;
@@ -54,7 +55,7 @@ pub struct PageLoader {
     /// A superset of the VM's missing pages. A page leaves it only once it is installed.
     pub(super) missing_pages: Mutex<RoaringBitmap>,
     pub(super) read_around: Mutex<ReadAround>,
-    pub(super) store_fault_count: AtomicU32,
+    pub(super) promotion: Promotion,
     pub(super) install_queue: InstallQueue,
     pub(super) deferral: Deferral,
     /// The pages that the restore installs before the activation.
@@ -63,7 +64,6 @@ pub struct PageLoader {
     pub(super) working_set_end: Signal,
     /// Whether `pager` is that of a VM, so that its pages count as installed.
     pub(super) has_vm: bool,
-    promotion_request: Signal,
     /// Whether [`Self::load_pages`] was called.
     has_started: AtomicBool,
 }
@@ -77,6 +77,7 @@ impl PageLoader {
     ) -> Self {
         let missing_pages = Mutex::new(&source.own_pages | &source.template_pages);
         Self {
+            promotion: Promotion::new(engine.runtime.clone()),
             engine,
             source,
             pager,
@@ -84,13 +85,11 @@ impl PageLoader {
             peer: None,
             missing_pages,
             read_around: Mutex::default(),
-            store_fault_count: AtomicU32::new(0),
             install_queue: InstallQueue::default(),
             deferral: Deferral::default(),
             claimed_pages: RoaringBitmap::new(),
             working_set_end: Signal::default(),
             has_vm: true,
-            promotion_request: Signal::default(),
             has_started: false.into(),
         }
     }
@@ -136,7 +135,7 @@ impl PageLoader {
 
     /// Moves the background load to the elevated queue, as soon as the host's limit allows.
     pub fn promote(&self) {
-        self.promotion_request.set();
+        self.promotion.request.set();
     }
 
     /// Installs the missing pages of `scope` in order of likely use: the session's tiers, and then
@@ -198,7 +197,7 @@ impl PageLoader {
             self.install_refused_chunk().await?;
             let promotion = Arc::new(Signal::default());
             let hold_promotion = async {
-                self.promotion_request.wait_until_set().await;
+                self.promotion.wait_until_due().await;
                 let _permit = self.engine.io.promotions.acquire(IoClass::Session, 1).await;
                 record_coverage("vm_promoted");
                 promotion.set();

@@ -8,6 +8,7 @@ mod extraction;
 mod faults;
 mod install;
 mod loader;
+mod promotion;
 mod salvage;
 mod source;
 mod template_admission;

@@ -378,6 +378,29 @@ fn only_two_faulting_vms_are_promoted_at_a_time() {
     });
 }
 
+#[test]
+fn load_is_not_promoted_during_the_faults_of_a_first_answer() {
+    let count_concurrent_bytes = |is_promoted: bool| {
+        run_fleet_test(async |fleet| {
+            fleet.limit_store(2.0);
+            let host = fleet.add_host(CpuConfig::default());
+            host.load_new_vm().await;
+            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            let _load = fleet.runtime.spawn(load_session(loader.clone()));
+            if is_promoted {
+                loader.promote();
+            }
+            let started_bytes = host.engine.stats().downloaded_bytes;
+            for page in (0..10).map(|index| LAST_PAGE.page - index * 10) {
+                loader.serve_fault(PageFault { page, ..LAST_PAGE }).await.unwrap();
+            }
+            host.engine.stats().downloaded_bytes - started_bytes
+        })
+    };
+    let [bytes, promoted_bytes] = [false, true].map(count_concurrent_bytes);
+    assert!(bytes < promoted_bytes * 2 / 3, "{bytes} bytes against {promoted_bytes}");
+}
+
 /// Returns whether a VM's load ends while two VMs of its host are stopped during theirs.
 fn is_loaded_beside_stopped_vms() -> bool {
     run_fleet_test(async |fleet| {
