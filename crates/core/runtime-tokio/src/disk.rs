@@ -15,6 +15,8 @@ use sandplane_runtime::{Disk, DiskSpace, File, FileMetadata};
 
 /// Copying this much from the page cache takes less time than a switch to another thread and back.
 const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+/// Limit on the buffer of a read until the file is known to have that length.
+const MAX_UNCHECKED_BUFFER_BYTES: usize = 16 << 20;
 
 /// An exclusive lock on a directory, held until it is dropped or the process ends.
 #[derive(Debug)]
@@ -69,20 +71,25 @@ pub async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(job).await?
 }
 
-fn read_range(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
-    // Checked before allocating, because `length` can come from a corrupt file.
-    if length as u64 > file.metadata()?.len().saturating_sub(offset) {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    let mut data = Vec::with_capacity(length);
-    while data.len() < length {
-        let position = offset + data.len() as u64;
-        if retry_on_intr(|| pread(file, spare_capacity(&mut data), position))? == 0 {
+/// Returns a job that reads a range. Its buffer comes from the calling thread: the allocator keeps freed memory
+/// for each thread, and the blocking pool can have hundreds.
+fn prepare_read(offset: u64, length: usize) -> impl FnOnce(&fs::File) -> io::Result<Bytes> {
+    let mut data = Vec::with_capacity(length.min(MAX_UNCHECKED_BUFFER_BYTES));
+    move |file| {
+        // Checked before allocating more, because `length` can come from a corrupt file.
+        if length as u64 > file.metadata()?.len().saturating_sub(offset) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        data.reserve_exact(length);
+        while data.len() < length {
+            let position = offset + data.len() as u64;
+            if retry_on_intr(|| pread(file, spare_capacity(&mut data), position))? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        data.truncate(length);
+        Ok(data.into())
     }
-    data.truncate(length);
-    Ok(data.into())
 }
 
 /// Returns `None` unless the kernel has the file's name and the whole range in memory.
@@ -174,7 +181,8 @@ impl Disk for DirectoryDisk {
         {
             return Ok(data);
         }
-        self.run_locked(move |_| read_range(&fs::File::open(path)?, offset, length)).await
+        let read = prepare_read(offset, length);
+        self.run_locked(move |_| read(&fs::File::open(path)?)).await
     }
 
     async fn get_metadata(&self, name: &str) -> io::Result<FileMetadata> {
@@ -265,7 +273,7 @@ impl File for DirectoryFile {
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        self.run_locked(move |file| read_range(file, offset, length)).await
+        self.run_locked(prepare_read(offset, length)).await
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {

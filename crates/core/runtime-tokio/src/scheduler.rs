@@ -4,19 +4,30 @@ use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt};
 use sandplane_runtime::{CpuWork, Instant, Scheduler};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::clock::{Sleep, TIMERS, read_boot_clock};
 use crate::hardware_clock::HARDWARE_CLOCK;
 
+/// One thread for each core. The allocator keeps freed memory for each thread, so jobs must not rotate through
+/// the pool of the disk calls, to which one burst adds hundreds. Of the runtime only the blocking pool is used.
+struct ComputePool(Option<tokio::runtime::Runtime>);
+
+impl Drop for ComputePool {
+    /// Dropping the runtime would wait for its threads, which an asynchronous task must not do.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
 pub(crate) struct TokioScheduler {
     handle: Handle,
-    /// One permit per core. Disk calls share tokio's blocking pool but need no permit.
-    compute_permits: Arc<Semaphore>,
+    compute_pool: Arc<ComputePool>,
     core_count: usize,
 }
 
@@ -25,8 +36,13 @@ impl TokioScheduler {
         // Takes the timer's descriptor and thread now, before load can exhaust either.
         LazyLock::force(&TIMERS);
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let compute_permits = Arc::new(Semaphore::new(core_count));
-        Self { handle: Handle::current(), compute_permits, core_count }
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(core_count)
+            .thread_name("compute")
+            .build()
+            .expect("a runtime without an I/O driver makes no system call that can fail");
+        let compute_pool = Arc::new(ComputePool(Some(runtime)));
+        Self { handle: Handle::current(), compute_pool, core_count }
     }
 }
 
@@ -53,21 +69,16 @@ impl Scheduler for TokioScheduler {
     }
 
     fn spawn_compute(&self, _: CpuWork, job: Box<dyn FnOnce() + Send>) {
-        let handle = self.handle.clone();
-        let start_job = move |permit: OwnedSemaphorePermit| {
-            handle.spawn_blocking(move || {
-                let _permit = permit;
-                if catch_unwind(AssertUnwindSafe(job)).is_err() {
-                    // The job's caller would wait forever. The panic message is already printed.
-                    std::process::abort();
-                }
-            });
-        };
-        let permits = self.compute_permits.clone();
-        match permits.clone().try_acquire_owned() {
-            Ok(permit) => start_job(permit),
-            Err(_) => drop(self.handle.spawn(permits.acquire_owned().map_ok(start_job))),
-        }
+        let (handle, pool) = (self.handle.clone(), self.compute_pool.clone());
+        let runtime = self.compute_pool.0.as_ref().expect("only the drop takes the runtime");
+        runtime.spawn_blocking(move || {
+            // The job keeps its pool alive, and spawns any task on the caller's runtime.
+            let (_pool, _context) = (pool, handle.enter());
+            if catch_unwind(AssertUnwindSafe(job)).is_err() {
+                // The job's caller would wait forever. The panic message is already printed.
+                std::process::abort();
+            }
+        });
     }
 
     fn get_core_count(&self) -> usize {

@@ -71,6 +71,22 @@ async fn compute_runs_at_most_one_job_per_core() {
     assert!(join_all(jobs).await.into_iter().all(|job_count| job_count <= core_count));
 }
 
+/// The allocator keeps freed memory for each thread that has used it.
+#[tokio::test]
+async fn compute_uses_one_thread_per_core_after_a_burst_of_blocking_calls() {
+    let (runtime, core_count) = (create_runtime(), create_runtime().get_core_count());
+    let barrier = Arc::new(std::sync::Barrier::new(2 * core_count + 2));
+    let start_call =
+        |barrier: Arc<std::sync::Barrier>| tokio::task::spawn_blocking(move || barrier.wait());
+    join_all(vec![barrier; 2 * core_count + 2].into_iter().map(start_call)).await;
+    let mut thread_ids = std::collections::BTreeSet::new();
+    for _ in 0..4 * core_count {
+        let get_thread_id = || format!("{:?}", std::thread::current().id());
+        thread_ids.insert(runtime.compute(CpuWork::Unmetered, get_thread_id).await);
+    }
+    assert!(thread_ids.len() <= core_count, "{thread_ids:?}");
+}
+
 #[tokio::test]
 async fn shutdown_ends_a_blocked_request_and_frees_the_address() {
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
