@@ -1,12 +1,16 @@
 //! The objects that tell the cluster's store from any other.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use parking_lot::Mutex;
 use sandplane_lifecycle::{Generation, SnapshotOrigin, SnapshotRef, StoreId};
-use sandplane_runtime::StoreError;
+use sandplane_runtime::{Instant, StoreError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
+use tokio::sync::Notify;
 
 use crate::format::manifest;
 use crate::io::Signal;
@@ -16,6 +20,10 @@ use crate::{SnapshotEngine, StallError};
 /// Why nothing that the store says about snapshots is believed.
 pub(crate) const MISSING_MARKER: &str = "the cluster marker is missing: this node is configured \
     with the wrong endpoint or bucket, or the object store has lost its contents";
+
+/// A host starts one of its [shared reads](Operation::read_shared_marker) in this time. 800 hosts then send at
+/// most 3,200 a second, and a key prefix of S3 serves 5,500.
+const SHARED_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What an engine knows about the cluster's store.
 #[derive(Default)]
@@ -29,9 +37,26 @@ pub(crate) struct StoreBinding {
     pub(crate) id_signal: Signal,
     /// Whether the marker of `id` existed when it was last read.
     pub(crate) is_marker_present: AtomicBool,
+    /// The number of the latest read of the marker that has started.
+    read_number: AtomicU64,
+    /// The greatest number of a read that has found the marker.
+    found_read_number: AtomicU64,
+    found_signal: Notify,
+    /// The earliest start of the next shared read.
+    next_shared_read: Mutex<Instant>,
 }
 
 impl StoreBinding {
+    /// Returns when to try again if no shared read may start at `now`.
+    fn claim_shared_read(&self, now: Instant) -> Option<Instant> {
+        let mut next_start = self.next_shared_read.lock();
+        if now < *next_start {
+            return Some(*next_start);
+        }
+        *next_start = now + SHARED_READ_INTERVAL;
+        None
+    }
+
     fn has_passed_challenge(&self) -> bool {
         let id = *self.id.lock();
         id.is_some()
@@ -245,13 +270,16 @@ impl Operation<'_> {
     pub(crate) async fn probe_marker(&self) -> Result<bool, StoreError> {
         let Some(id) = *self.engine.store_binding.id.lock() else { return Ok(false) };
         let key = self.engine.keys.format_marker_key(id);
-        let is_present = self.probe_flag_object(&key).await?;
         let binding = &self.engine.store_binding;
+        let read_number = binding.read_number.fetch_add(1, Ordering::SeqCst) + 1;
+        let is_present = self.probe_flag_object(&key).await?;
         // The answer says nothing about an id that was set meanwhile.
         let current_id = binding.id.lock();
         let is_present = is_present && *current_id == Some(id);
         if is_present {
             *binding.confirmed_id.lock() = Some(id);
+            binding.found_read_number.fetch_max(read_number, Ordering::SeqCst);
+            binding.found_signal.notify_waiters();
         }
         binding.is_marker_present.store(is_present, Ordering::Relaxed);
         Ok(is_present)
@@ -273,6 +301,29 @@ impl Operation<'_> {
         let directory = key.trim_end_matches(|character| character != '/');
         let page = self.send(self.engine.store.list(directory, None)).await?;
         Ok(page.objects.iter().any(|object| object.key == key))
+    }
+
+    /// Like [`Self::read_marker`], but also accepts any other read that starts after this call and finds the
+    /// marker. An earlier one would say nothing about the store that has answered the caller's requests.
+    pub(crate) async fn read_shared_marker(&self) -> Result<bool, StallError> {
+        let (runtime, binding) = (&self.engine.runtime, &self.engine.store_binding);
+        let earlier_number = binding.read_number.load(Ordering::SeqCst);
+        let other_read = async {
+            loop {
+                let change = binding.found_signal.notified();
+                if binding.found_read_number.load(Ordering::SeqCst) > earlier_number {
+                    return Ok(true);
+                }
+                change.await;
+            }
+        };
+        let own_read = async {
+            while let Some(start) = binding.claim_shared_read(runtime.now()) {
+                runtime.sleep_until(start).await;
+            }
+            self.read_marker().await
+        };
+        select(pin!(other_read), pin!(own_read)).await.factor_first().0
     }
 
     /// Returns whether the cluster marker exists, and logs the cause if it does not.

@@ -334,7 +334,7 @@ impl Upload<'_> {
     }
 
     async fn require_marker(&self) -> Result<(), AttemptError> {
-        if self.operation.read_marker().await? {
+        if self.operation.read_shared_marker().await? {
             return Ok(());
         }
         Err(AttemptError::Unconfirmed(MISSING_MARKER.to_owned()))

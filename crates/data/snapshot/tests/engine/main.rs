@@ -11,6 +11,7 @@ mod forks;
 mod generations;
 mod images;
 mod lazy;
+mod marker;
 mod model;
 mod scheduling;
 mod store;
