@@ -33,6 +33,8 @@ A model that wrote none of the changes checked each modified or deleted line of 
 | `rewritten_session_gets_its_template_and_platform_from_the_lineage` | Expects the build under its own name, without the template's | An import could tag the wrong build | As strict: an exact comparison |
 | `import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one` | Its first steps moved into shared functions | Another test uses them | As strict: the same steps |
 | 23 further expected failures | New cases of open bugs | | No passing case became an expected failure |
+| `two_fast_rounds_set_the_baseline` | The slowdown lasts three rounds instead of one, and the size falls to 3.2 instead of 4 | A moderate slowdown must now last | Not yet checked independently. The bounds of `io_scheduler.rs` on a resume's delay are unchanged. |
+| `engine/cache.rs` | `list_due_pins` and `scrub_pin` take a `PinSelection` | Changed interface | Not yet checked independently. The assertions are unchanged. |
 
 ## After this check
 

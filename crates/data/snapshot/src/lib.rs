@@ -52,7 +52,7 @@ pub use removal_records::RemovalRecord;
 pub use restore::{
     LoadScope, OpenSnapshot, PageLoader, PageSource, ServedFault, read_vm_origin, write_vm_lineage,
 };
-pub use scrub::{ObjectRoots, RepairError};
+pub use scrub::{ObjectRoots, PinSelection, RepairError};
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
 pub use template_uploads::TemplateUploads;

@@ -96,10 +96,13 @@ impl SnapshotEngine {
         // Only stored pages can be missing, so they fit. Otherwise every page is read.
         let missing_pages = join_devices(missing_pages, manifest.geometry).unwrap_or_default();
 
-        let mut operation = Operation::for_upload(&self.shared);
-        (operation.class, operation.promotion) = (IoClass::Session, progress.promotion.clone());
-        operation.is_speculative = !is_final;
-        operation.caches_downloads = true;
+        let [operation, caching_operation] = [false, true].map(|caches_downloads| {
+            let mut operation = Operation::for_upload(&self.shared);
+            (operation.class, operation.promotion) =
+                (IoClass::ReadBack, progress.promotion.clone());
+            (operation.is_speculative, operation.caches_downloads) = (!is_final, caches_downloads);
+            operation
+        });
         let select_unverified = |source: &PackPages| {
             progress.select_unverified(&operation.format_pack_key(source), source, &missing_pages)
         };
@@ -109,7 +112,9 @@ impl SnapshotEngine {
         };
         let unverified: Vec<_> =
             sources.iter().filter(|it| !is_omitted(it)).filter_map(select_unverified).collect();
-        let jobs = unverified.into_iter().map(|it| operation.read_back_pack(it, progress));
+        let jobs = unverified
+            .into_iter()
+            .map(|it| operation.read_back_pack(it, &caching_operation, progress));
         operation.run_concurrently(jobs).await?;
 
         if *is_final {
@@ -159,13 +164,24 @@ impl Operation<'_> {
         if is_whole { source.pack.length() } else { read_bytes }
     }
 
+    /// Returns whether the cache lacks bytes of the pack of `source`, if its pin has failed. A file of its
+    /// length has holes if nothing else can have prevented the pin.
+    fn is_cached_copy_incomplete(&self, source: &PackPages) -> bool {
+        let (key, length) = (self.format_pack_key(source), source.pack.length());
+        self.engine.cache.as_ref().is_some_and(|cache| {
+            let can_pin = self.engine.config.pins_packs && cache.has_pin_budget(length);
+            can_pin || !cache.contains_object(&key, length)
+        })
+    }
+
     async fn read_back_pack(
         &self,
         source: PackPages,
+        caching_operation: &Self,
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
         let key = self.format_pack_key(&source);
-        let read = pin!(self.read_back_pages(source, progress));
+        let read = pin!(self.read_back_pages(source, caching_operation, progress));
         if !self.is_speculative {
             return read.await;
         }
@@ -176,21 +192,25 @@ impl Operation<'_> {
     async fn read_back_pages(
         &self,
         source: PackPages,
+        caching_operation: &Self,
         progress: &ReadBackProgress,
     ) -> Result<(), RestoreError> {
         let key = self.format_pack_key(&source);
         let read_bytes = self.count_read_back_bytes(&source);
-        let pages = if self.pin_pack(&source, read_bytes / 2).await? {
+        let is_pinned = self.pin_pack(&source, read_bytes / 2).await?;
+        // The session's next return finds what is cached here, and it needs no pin.
+        let reader = if self.is_cached_copy_incomplete(&source) { caching_operation } else { self };
+        let pages = if is_pinned {
             record_coverage("inherited_pack_pinned");
             source.pack.layout.pages.clone()
         } else if read_bytes == source.pack.length() {
             let pages = source.pack.layout.pages.clone();
-            self.verify_whole_pack(source).await?;
+            reader.verify_whole_pack(source).await?;
             pages
         } else {
             let reads = self.plan_reads(std::slice::from_ref(&source)).map(|(_, read)| read);
             for read in reads.collect::<Vec<_>>() {
-                self.read_pages(&source, &read).await?;
+                reader.read_pages(&source, &read).await?;
             }
             source.pages
         };

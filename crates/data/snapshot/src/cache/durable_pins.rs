@@ -4,6 +4,7 @@
 //! covers the data and its pin, and the erasure of a session leaves no record behind. No write follows the
 //! trailer's, so the file's modification time is that of the pin.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -273,16 +274,26 @@ impl ObjectCache {
         }
     }
 
+    /// Completes once the cache has evicted a file since the previous call.
+    pub(crate) async fn wait_for_eviction(&self) {
+        self.eviction_signal.notified().await;
+    }
+
+    /// Returns whether no eviction has renewed `pin`, and no scrub has released it.
+    pub(crate) fn is_pin_current(&self, pin: &DurablePin) -> bool {
+        let index = self.index.lock();
+        let current = index.get_durable_pin(&format_cache_file_name(&pin.key));
+        current.is_some_and(|current| current.number == pin.number)
+    }
+
     /// Returns up to `max_count` of the pins whose files the cache will evict next. After those come the pins
-    /// that have reached `max_age`, are due for another reason, or exceed the scrub's share of the disk, the
-    /// least recently renewed first. It omits each pin whose key `is_own` rejects.
-    pub(crate) fn list_due_pins(
+    /// that exceed the scrub's share of the disk, the least recently renewed first. It omits each pin whose
+    /// key `is_own` rejects, or that [`Self::list_due_pins`] schedules.
+    pub(crate) fn list_pins_for_space(
         &self,
-        max_age: Duration,
         max_count: usize,
         is_own: impl Fn(&str) -> bool,
     ) -> Vec<DurablePin> {
-        let now = self.runtime.now();
         let share_bytes =
             self.space_limit_bytes.load(Ordering::Relaxed) / 100 * SPACE_SCRUB_PERCENT;
         let index = self.index.lock();
@@ -290,27 +301,53 @@ impl ObjectCache {
         if index.get_pinned_bytes() <= requested_limit {
             self.pinned_limit_bytes.store(u64::MAX, Ordering::Relaxed);
         }
-        let is_due = |pin: &DurablePin, has_excess: bool| match pin.due_at {
+        let mut pins = index.list_pinned_victims(self.compute_headroom_start());
+        pins.retain(|pin| is_own(&pin.key));
+        let victim_bytes: u64 = pins.iter().map(|pin| pin.length).sum();
+        let mut excess_bytes = index
+            .get_pinned_bytes()
+            .saturating_sub(victim_bytes + share_bytes.min(requested_limit));
+        if excess_bytes > 0 {
+            let victim_numbers: BTreeSet<_> = pins.iter().map(|pin| pin.number).collect();
+            let mut others: Vec<_> = (index.list_durable_pins())
+                .filter(|pin| is_own(&pin.key) && !victim_numbers.contains(&pin.number))
+                .collect();
+            others.sort_unstable_by_key(|pin| pin.number);
+            pins.extend(others.into_iter().take_while(|pin| {
+                let has_excess = excess_bytes > 0;
+                excess_bytes = excess_bytes.saturating_sub(pin.length);
+                has_excess
+            }));
+        }
+        pins.into_iter().filter(|pin| pin.due_at.is_none()).take(max_count).cloned().collect()
+    }
+
+    /// Returns up to `max_count` of the pins that have reached `get_max_age` of their key, or are due after
+    /// damage or a failed scrub, the least recently renewed first. It omits each pin whose key `is_own` rejects.
+    pub(crate) fn list_due_pins(
+        &self,
+        get_max_age: impl Fn(&str) -> Duration,
+        max_count: usize,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Vec<DurablePin> {
+        let (now, index) = (self.runtime.now(), self.index.lock());
+        let is_due = |pin: &&DurablePin| match pin.due_at {
             _ if !is_own(&pin.key) => false,
             Some(time) => time <= now,
-            None => has_excess || now - pin.created_at >= max_age.saturating_sub(pin.inherited_age),
+            None => now - pin.created_at >= get_max_age(&pin.key).saturating_sub(pin.inherited_age),
         };
-        let mut victims = index.list_pinned_victims(self.compute_headroom_start());
-        victims.retain(|pin| is_due(pin, true));
-        victims.truncate(max_count);
-        let mut excess_bytes =
-            index.get_pinned_bytes().saturating_sub(share_bytes.min(requested_limit));
-        let mut pins: Vec<_> =
-            index.list_durable_pins().filter(|pin| is_due(pin, excess_bytes > 0)).collect();
+        let mut pins: Vec<_> = index.list_durable_pins().filter(is_due).collect();
         pins.sort_unstable_by_key(|pin| pin.number);
-        pins.retain(|pin| {
-            let has_excess = excess_bytes > 0;
-            excess_bytes = excess_bytes.saturating_sub(pin.length);
-            is_due(pin, has_excess)
-        });
-        let is_new = |pin: &&DurablePin| victims.iter().all(|victim| victim.number != pin.number);
-        let pins = victims.iter().copied().chain(pins.into_iter().filter(is_new));
-        pins.take(max_count).cloned().collect()
+        pins.into_iter().take(max_count).cloned().collect()
+    }
+
+    /// Returns whether pins have taken half of the room that the scrub keeps for writes and for new pins.
+    pub(crate) fn is_scrub_behind(&self) -> bool {
+        let space_percent = SPACE_SCRUB_PERCENT.midpoint(SPACE_BUDGET_PERCENT);
+        let limit_bytes = self.space_limit_bytes.load(Ordering::Relaxed) / 100 * space_percent;
+        let (start_bytes, index) =
+            (self.compute_headroom_start().midpoint(self.capacity_bytes), self.index.lock());
+        index.get_pinned_bytes() > limit_bytes || !index.list_pinned_victims(start_bytes).is_empty()
     }
 }
 

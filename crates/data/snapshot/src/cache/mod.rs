@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_runtime::{Disk, File, Instant, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 pub use self::durable_pins::DurablePin;
 pub(crate) use self::durable_pins::{FileVersion, PinState};
@@ -61,6 +61,8 @@ pub struct ObjectCache {
     space_limit_bytes: AtomicU64,
     /// The scrub releases pins down to this, after a VM has run out of space.
     pinned_limit_bytes: AtomicU64,
+    /// See [`Self::wait_for_eviction`].
+    eviction_signal: Notify,
     /// Total length of the unfinished writes for which space has been reserved.
     started_write_bytes: AtomicU64,
     /// See [`Self::has_shortage`].
@@ -99,6 +101,7 @@ impl ObjectCache {
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),
             pinned_limit_bytes: AtomicU64::new(u64::MAX),
+            eviction_signal: Notify::new(),
             started_write_bytes: AtomicU64::new(0),
             shortage_end: Mutex::default(),
             claimed_bytes: AtomicU64::new(0),

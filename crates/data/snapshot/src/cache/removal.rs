@@ -89,6 +89,7 @@ impl ObjectCache {
 
     pub(super) async fn remove_files(&self, names: Vec<String>) {
         for name in names {
+            self.eviction_signal.notify_one();
             if let Err(error) = self.remove_file(&name).await {
                 tracing::debug!(name, %error, "cannot remove a cache file");
             }

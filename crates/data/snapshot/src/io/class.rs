@@ -11,6 +11,10 @@ pub(crate) enum IoClass {
     Predicted,
     /// Work without which an upload cannot end. Its PUTs have their own scheduler.
     Upload,
+    /// The scrub of pins whose space the cache needs. Behind it, the cache evicts recent files instead.
+    Scrub,
+    /// A read-back, for which a VM keeps its slot.
+    ReadBack,
     /// The rest of a session's pages.
     Session,
     /// The copy of a template in the cache.
@@ -33,6 +37,9 @@ impl IoClass {
 
     /// Returns whether reads from the store wait for the bulk window.
     pub(crate) fn is_bulk(self) -> bool {
-        matches!(self, Self::Predicted | Self::Session | Self::Template)
+        matches!(
+            self,
+            Self::Predicted | Self::Scrub | Self::ReadBack | Self::Session | Self::Template
+        )
     }
 }

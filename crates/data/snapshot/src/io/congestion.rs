@@ -2,12 +2,16 @@
 //!
 //! A store shares its bandwidth among connections, so the bodies of all hosts slow down together
 //! when it is full. The window shrinks on a small slowdown, which leaves nearly the full speed of a
-//! connection to the urgent reads of every host. `journal/io-scheduler.md` has the measurements.
+//! connection to the urgent reads of every host. Connections also vary by themselves, so a slowdown
+//! that their [variation](ConnectionVariation) can explain counts only if it lasts, and if a smaller
+//! window reduces it. `journal/io-scheduler.md` and `journal/uneven-connections.md` have the measurements.
 
 use std::time::Duration;
 
 use sandplane_runtime::Instant;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
+
+use super::variation::ConnectionVariation;
 
 /// The size above which a host does not restart after being idle.
 pub(super) const RESTART_SIZE: f64 = 4.0;
@@ -16,6 +20,20 @@ const MIN_SIZE: f64 = 0.25;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A round is congested if its median read takes this many times as long as at the baseline rate.
 const MAX_SLOWDOWN: f64 = 1.15;
+/// From one read up to this size, a slowdown that needs no congestion only stops the growth at first.
+/// A larger window can fill the host's link.
+const MAX_HELD_SIZE: f64 = 12.0;
+/// Such a slowdown shrinks the window in this consecutive round, to at least one read.
+const EVEN_SLOW_ROUND_COUNT: u32 = 3;
+const UNEVEN_SLOW_ROUND_COUNT: u32 = 12;
+/// Until then uneven connections keep this much of the count of rounds with growth.
+const MAX_UNEVEN_GROWTH_COUNT: u32 = 3;
+/// It exceeds 2, to make up for the rounds without a decrease.
+const TRIAL_DIVISOR: f64 = 2.5;
+/// That decrease is undone if the next round's bodies take more than this part of their former time.
+const MAX_TIME_AFTER_DECREASE: f64 = 0.9;
+/// The baseline then rises by this factor, so that the window grows again on connections that stay slower.
+const BASELINE_STEP: f64 = 1.05;
 /// The median of this many reads is not moved by one slow or fast connection.
 const MIN_ROUND_READS: usize = 3;
 /// Each consecutive uncongested round adds this much more to the size than the one before.
@@ -48,8 +66,9 @@ pub(crate) struct ReadSample {
 }
 
 impl ReadSample {
-    fn get_body_seconds(&self) -> f64 {
-        (self.ended_at - self.first_byte_at).as_secs_f64()
+    /// Returns the time of the body, in seconds per byte.
+    pub(super) fn compute_byte_time(&self) -> f64 {
+        (self.ended_at - self.first_byte_at).as_secs_f64() / self.length as f64
     }
 }
 
@@ -59,6 +78,11 @@ pub(super) struct CongestionWindow {
     max_size: f64,
     /// The least median body time that two consecutive rounds reached, in seconds per byte.
     baseline: f64,
+    variation: ConnectionVariation,
+    /// Number of consecutive rounds above [`MAX_SLOWDOWN`].
+    slow_round_count: u32,
+    /// The size and the body time before a decrease that the next round can undo.
+    trial_decrease: Option<(f64, f64)>,
     /// The median body time of the latest round, or 0 before the first.
     last_byte_time: f64,
     /// The latest round's latency divided by its body time per byte.
@@ -97,10 +121,15 @@ struct Round {
     is_limited: bool,
 }
 
-fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
+/// Returns the value that a `1 / divisor` part of `values` is below.
+fn compute_quantile(values: impl Iterator<Item = f64>, divisor: usize) -> f64 {
     let mut values: Vec<_> = values.collect();
-    let index = values.len() / 2;
+    let index = values.len() / divisor;
     *values.select_nth_unstable_by(index, f64::total_cmp).1
+}
+
+pub(super) fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
+    compute_quantile(values, 2)
 }
 
 impl CongestionWindow {
@@ -111,6 +140,9 @@ impl CongestionWindow {
             size: 1.0,
             max_size,
             baseline: f64::INFINITY,
+            variation: ConnectionVariation::default(),
+            slow_round_count: 0,
+            trial_decrease: None,
             last_byte_time: 0.0,
             round_trip_bytes: None,
             round: Round::default(),
@@ -137,7 +169,7 @@ impl CongestionWindow {
     pub(super) fn record_activity(&mut self, now: Instant, was_idle: bool) {
         if was_idle && now - self.last_active_at > IDLE_TIMEOUT {
             self.size = self.size.clamp(1.0, RESTART_SIZE);
-            self.round = Round::default();
+            (self.round, self.slow_round_count, self.trial_decrease) = Default::default();
         }
         self.last_active_at = now;
     }
@@ -165,6 +197,7 @@ impl CongestionWindow {
     /// Records a bulk read. `is_limited` says whether others are waiting for the window.
     pub(super) fn record_read(&mut self, sample: ReadSample, is_limited: bool) {
         self.small_read_count = 0;
+        self.variation.record_read(sample);
         if sample.started_at < self.decreased_at {
             return;
         }
@@ -178,9 +211,7 @@ impl CongestionWindow {
 
     fn finish_round(&mut self, round: &Round, now: Instant) {
         let samples = || round.samples.iter();
-        let byte_time = compute_median(
-            samples().map(|sample| sample.get_body_seconds() / sample.length as f64),
-        );
+        let byte_time = compute_median(samples().map(ReadSample::compute_byte_time));
         // A busy agent sees first bytes late, so the bodies of one round can appear faster than the
         // connection is. Against such a baseline every later round would be congested.
         self.baseline = self.baseline.min(byte_time.max(self.last_byte_time));
@@ -192,11 +223,39 @@ impl CongestionWindow {
         );
         let length = compute_median(samples().map(|sample| sample.length as f64));
         self.round_trip_bytes = Some(latency / byte_time).filter(|bytes| bytes.is_finite());
-        if latency + length * byte_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
-            self.decrease_size(byte_time, now);
+        // A full link limits its fastest connections first.
+        let fast_byte_time = compute_quantile(samples().map(ReadSample::compute_byte_time), 4);
+        let is_in_range = self.variation.is_in_range(fast_byte_time, self.baseline, now);
+        let is_uneven = is_in_range && self.variation.is_uneven();
+        let (compared_time, min_round_count) = match is_uneven {
+            true => (fast_byte_time, UNEVEN_SLOW_ROUND_COUNT),
+            false => (byte_time, EVEN_SLOW_ROUND_COUNT),
+        };
+        if let Some((size, slow_time)) = self.trial_decrease.take()
+            && is_in_range
+            && byte_time > MAX_TIME_AFTER_DECREASE * slow_time
+        {
+            record_coverage("bulk_window_restored");
+            (self.size, self.slow_round_count) = (size, 0);
+            self.baseline *= BASELINE_STEP;
             return;
         }
-        self.floor_round_count = 0;
+        if latency + length * compared_time > MAX_SLOWDOWN * (latency + length * self.baseline) {
+            self.slow_round_count = self.slow_round_count.saturating_add(1);
+            if !is_in_range || !(1.0..=MAX_HELD_SIZE).contains(&self.size) {
+                self.decrease_size(byte_time, now);
+            } else if self.slow_round_count >= min_round_count {
+                record_coverage("bulk_window_reduced");
+                self.trial_decrease = Some((self.size, byte_time));
+                self.size = (self.size / TRIAL_DIVISOR).max(1.0);
+                (self.growth_count, self.decreased_at) = (0, now);
+            } else {
+                let max_count = if is_uneven { MAX_UNEVEN_GROWTH_COUNT } else { 0 };
+                self.growth_count = self.growth_count.min(max_count);
+            }
+            return;
+        }
+        (self.floor_round_count, self.slow_round_count) = (0, 0);
         if round.is_limited {
             self.growth_count = self.growth_count.saturating_add(1);
             let growth = (GROWTH_STEP * f64::from(self.growth_count)).min(self.size);
@@ -213,6 +272,9 @@ impl CongestionWindow {
         // The decrease overshoots, so hosts that started on a full store find a better baseline.
         self.size = (self.size / ratio.clamp(2.0, 4.0)).max(min_size);
         (self.growth_count, self.decreased_at) = (0, now);
+        if ratio > MAX_BASELINE_RATIO {
+            self.variation = ConnectionVariation::default();
+        }
         if self.floor_round_count == MAX_ROUNDS_AT_FLOOR || ratio > MAX_BASELINE_RATIO {
             (self.baseline, self.floor_round_count) = (byte_time, 0);
         }
@@ -260,9 +322,13 @@ impl CongestionWindow {
 mod tests {
     use super::*;
 
-    /// Records one round for each of `body_millis`, and returns the size after each.
+    /// Records one round for each of `body_millis` on even connections, and returns the size after each.
     fn run_rounds(body_millis: &[u64]) -> Vec<f64> {
         let (mut window, mut now) = (CongestionWindow::new(128), Instant::default());
+        let ended_at = now + Duration::from_millis(body_millis[0]);
+        let even_read =
+            ReadSample { length: 2 << 20, started_at: now, first_byte_at: now, ended_at };
+        (0..24).for_each(|_| window.variation.record_read(even_read));
         let run_round = |millis: &u64| {
             let first_byte_at = now + Duration::from_millis(25);
             let ended_at = first_byte_at + Duration::from_millis(*millis);
@@ -294,6 +360,44 @@ mod tests {
 
     #[test]
     fn two_fast_rounds_set_the_baseline() {
-        assert_eq!(run_rounds(&[24, 8, 8, 16]), [2.0, 4.0, 8.0, 4.0]);
+        assert_eq!(run_rounds(&[24, 8, 8, 16, 16, 16]), [2.0, 4.0, 8.0, 8.0, 8.0, 3.2]);
+    }
+
+    #[test]
+    fn moderate_slowdown_shrinks_a_large_window_at_once_and_a_small_one_if_it_lasts() {
+        assert_eq!(run_rounds(&[24, 24, 24, 24, 48]), [2.0, 4.0, 8.0, 16.0, 8.0]);
+        assert_eq!(run_rounds(&[24, 24, 24, 48, 48, 48, 36])[2..], [8.0, 8.0, 8.0, 3.2, 1.28]);
+    }
+
+    #[test]
+    fn decrease_that_raises_no_speed_is_undone_unless_the_slowdown_is_severe() {
+        assert_eq!(run_rounds(&[24, 24, 24, 48, 48, 48, 48, 48])[4..], [8.0, 3.2, 8.0, 8.0]);
+        assert_eq!(run_rounds(&[24, 24, 24, 96, 96])[2..], [8.0, 2.0, 0.5]);
+    }
+
+    #[test]
+    fn window_grows_again_on_connections_that_stay_slower() {
+        let sizes = run_rounds(&[&[24, 24][..], &[44; 80]].concat());
+        assert!(sizes[1..].iter().all(|size| *size >= 1.6), "{sizes:?}");
+        assert_eq!(sizes.last(), Some(&128.0));
+    }
+
+    #[test]
+    fn window_grows_on_connections_with_different_speeds() {
+        let (mut window, mut now) = (CongestionWindow::new(16), Instant::default());
+        let mut body_millis = [20, 24, 20, 22, 20, 44, 20, 36, 40, 24, 48].into_iter().cycle();
+        for _ in 0..60 {
+            let mut millis: Vec<_> =
+                body_millis.by_ref().take(window.get_size().ceil() as usize).collect();
+            millis.sort_unstable();
+            let (started_at, first_byte_at) = (now, now + Duration::from_millis(25));
+            for millis in millis {
+                now = first_byte_at + Duration::from_millis(millis);
+                let sample =
+                    ReadSample { length: 2 << 20, started_at, first_byte_at, ended_at: now };
+                window.record_read(sample, true);
+            }
+        }
+        assert_eq!(window.get_size(), 16.0);
     }
 }

@@ -12,6 +12,7 @@ mod downloads;
 mod fault_limit;
 mod semaphore;
 mod signal;
+mod variation;
 mod window;
 
 use sandplane_runtime::{CpuWork, Runtime};
@@ -90,7 +91,11 @@ impl IoScheduler {
     pub(crate) async fn reserve_buffer(&self, class: IoClass, bytes: u64) -> Reservation {
         let budget = match class {
             IoClass::Fault | IoClass::WorkingSet | IoClass::Maintenance => &self.restore_budget,
-            IoClass::Predicted | IoClass::Session | IoClass::Template => &self.prefetch_budget,
+            IoClass::Predicted
+            | IoClass::Scrub
+            | IoClass::ReadBack
+            | IoClass::Session
+            | IoClass::Template => &self.prefetch_budget,
             IoClass::Upload => &self.upload_read_budget,
         };
         budget.reserve(class, bytes).await

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{SessionId, SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 pub(crate) use self::permit::{Evidence, ReleasePermit};
+use crate::engine::Shared;
 use crate::format::keys::parse_object_name;
 use crate::format::pack::{decode_index, verify_pack};
 use crate::format::{Hash, hash_bytes};
@@ -24,6 +25,21 @@ const MAX_FAILED_READS: u32 = 3;
 
 /// The snapshots that keep the objects of one session or template. `None`: any object may be needed.
 pub type ObjectRoots = Option<Vec<SnapshotRef>>;
+
+/// Which pins a scrub reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PinSelection {
+    /// Those whose space the cache or the disk needs.
+    Space,
+    /// The same, ahead of the read-backs for which a client waits.
+    UrgentSpace,
+    /// Those that are old, or due after damage or a failed scrub.
+    Due,
+    /// In a drain, also those of every other session than these, whose VMs can pin their packs again.
+    Idle(BTreeSet<SessionId>),
+    /// All, once a draining host has no VM.
+    All,
+}
 
 /// Why a pin stays, or an object is not repaired.
 #[derive(Debug, thiserror::Error)]
@@ -84,26 +100,65 @@ impl SnapshotEngine {
         self.shared.cache.as_ref().map_or(0, |cache| cache.get_pinned_bytes())
     }
 
-    /// Returns up to `max_count` of the pins that need a scrub now. In a drain, all of this cluster do.
-    pub fn list_due_pins(&self, is_draining: bool, max_count: usize) -> Vec<DurablePin> {
-        let (cache, config) = (self.shared.cache.as_ref(), &self.shared.config);
-        let max_age =
-            if is_draining || !config.pins_packs { Duration::ZERO } else { config.max_pin_age };
-        let is_own = |key: &str| key.split('/').nth(1) == Some(self.shared.keys.cluster.as_str());
-        cache.map(|cache| cache.list_due_pins(max_age, max_count, is_own)).unwrap_or_default()
+    /// Returns whether the cache will soon evict recent files in place of pinned ones, or refuse new pins.
+    pub fn is_scrub_behind(&self) -> bool {
+        self.shared.cache.as_ref().is_some_and(|cache| cache.is_scrub_behind())
     }
 
-    /// Releases `pin` if the store's copy is intact, can be repaired, or is not needed. Otherwise the pin is
-    /// due again after a delay. `find_roots` is called only for a damaged copy, with the pack's writer.
+    /// Completes once the cache has evicted a file since the previous call, so that other pins may be next.
+    pub async fn wait_for_cache_eviction(&self) {
+        match &self.shared.cache {
+            Some(cache) => cache.wait_for_eviction().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Returns up to `max_count` of this cluster's pins in `selection`.
+    pub fn list_due_pins(&self, selection: &PinSelection, max_count: usize) -> Vec<DurablePin> {
+        let Shared { cache: Some(cache), config, keys, .. } = &*self.shared else {
+            return Vec::new();
+        };
+        let is_own = |key: &str| key.split('/').nth(1) == Some(keys.cluster.as_str());
+        let is_drained = |key: &str| match selection {
+            PinSelection::Space | PinSelection::UrgentSpace | PinSelection::Due => false,
+            PinSelection::Idle(busy_sessions) => keys
+                .parse_origin(key)
+                .is_some_and(|it| it.get_session().is_some_and(|id| !busy_sessions.contains(id))),
+            PinSelection::All => true,
+        };
+        let get_max_age = |key: &str| match is_drained(key) || !config.pins_packs {
+            true => Duration::ZERO,
+            false => config.max_pin_age,
+        };
+        match selection {
+            PinSelection::Space | PinSelection::UrgentSpace => {
+                cache.list_pins_for_space(max_count, is_own)
+            }
+            _ => cache.list_due_pins(get_max_age, max_count, is_own),
+        }
+    }
+
+    /// Releases `pin` of `selection` if the store's copy is intact, can be repaired, or is not needed. Otherwise
+    /// the pin is due again after a delay. `find_roots` is called only for a damaged copy, with the pack's writer.
     pub async fn scrub_pin<F: Future<Output = Result<ObjectRoots, RepairError>>>(
         &self,
         pin: &DurablePin,
+        selection: &PinSelection,
         find_roots: impl Fn(SnapshotOrigin) -> F,
     ) -> Result<(), RepairError> {
-        let Some(cache) = &self.shared.cache else { return Ok(()) };
+        let Some(cache) = self.shared.cache.as_ref().filter(|it| it.is_pin_current(pin)) else {
+            return Ok(());
+        };
         let mut operation = Operation::new(&self.shared);
         // Also in a drain it yields to congestion, because other hosts' frozen VMs wait for read-backs.
-        operation.class = IoClass::Template;
+        operation.class = match selection {
+            PinSelection::Space | PinSelection::UrgentSpace | PinSelection::All => IoClass::Scrub,
+            PinSelection::Due | PinSelection::Idle(_) => IoClass::Template,
+        };
+        if *selection == PinSelection::UrgentSpace {
+            record_coverage("scrub_promoted");
+            operation.promotion.set();
+        }
         let result = self.check_or_repair(&operation, pin, find_roots).await;
         let evidence = result.inspect_err(|_| cache.record_scrub_failure(&pin.key))?;
         cache.release_files(ReleasePermit(evidence)).await;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sandplane_lifecycle::{ReadBackPlan, StoreId};
 use sandplane_runtime::{Disk, DiskSpace, File, FileMetadata, Runtime};
 use sandplane_runtime_sim::{DiskImage, SimDisk, Simulation};
-use sandplane_snapshot::{ObjectCache, SnapshotEngine, format_cache_file_name};
+use sandplane_snapshot::{ObjectCache, PinSelection, SnapshotEngine, format_cache_file_name};
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, PAGES_PER_PACK, Session, create_config};
@@ -263,11 +263,14 @@ fn other_cluster_neither_scrubs_nor_erases_the_files_of_a_session_with_the_same_
         let session = host.save_and_pin_session("alice").await;
         let engine = host.restart_engine("green").await;
         assert_eq!(engine.list_cached_sessions(), []);
-        assert!(engine.list_due_pins(true, 100).is_empty());
+        assert!(engine.list_due_pins(&PinSelection::All, 100).is_empty());
         engine.erase_cached_sessions(std::slice::from_ref(&session.name)).await;
         assert_eq!(host.disk.count_files(&session), 5);
         assert!(engine.may_have_pins());
-        assert_eq!(host.restart_engine("blue").await.list_due_pins(true, 100).len(), 4);
+        assert_eq!(
+            host.restart_engine("blue").await.list_due_pins(&PinSelection::All, 100).len(),
+            4
+        );
     });
 }
 
@@ -296,8 +299,8 @@ fn scrub_sends_one_request_for_each_intact_pack() {
         engine.write_challenge(1).await.unwrap();
         assert!(engine.answer_challenge(1).await.unwrap());
         let request_count = engine.stats().requests;
-        for pin in engine.list_due_pins(true, 100) {
-            engine.scrub_pin(&pin, |_| async { Ok(None) }).await.unwrap();
+        for pin in engine.list_due_pins(&PinSelection::All, 100) {
+            engine.scrub_pin(&pin, &PinSelection::All, |_| async { Ok(None) }).await.unwrap();
         }
         assert_eq!((engine.stats().requests - request_count, engine.get_pinned_bytes()), (4, 0));
     });
@@ -512,11 +515,11 @@ fn scrub_reads_only_the_pins_that_the_cache_will_evict_next() {
             host.save_and_pin_session(name).await;
         }
         assert!(engine.get_pinned_bytes() > host.cache.get_capacity_bytes() * 2 / 3);
-        assert!(engine.list_due_pins(false, 100).is_empty());
+        assert!(engine.list_due_pins(&PinSelection::Space, 100).is_empty());
 
         host.save_session("e").await;
         host.cache.mark_superseded(&["c".parse().unwrap()]);
-        let pins = engine.list_due_pins(false, 100);
+        let pins = engine.list_due_pins(&PinSelection::Space, 100);
         assert!((1..=4).contains(&pins.len()), "{pins:?}");
         assert!(pins.iter().all(|pin| format!("{pin:?}").contains("/sessions/c/")), "{pins:?}");
     });
@@ -541,4 +544,45 @@ fn uploads_compact_further_only_while_recent_sessions_overfill_the_cache() {
             host.fixture.check_restore(&snapshot, &session.vm).await.unwrap();
         });
     }
+}
+
+#[test]
+fn read_back_caches_its_downloads_and_pins_none() {
+    run_cache_test(async |host| {
+        let (engine, mut session) = (&host.fixture.engine, Session::with_packs("a", 4));
+        let other_host = host.fixture.restart_engine(create_config());
+        let snapshot = other_host.save_session(&mut session, false).await;
+        host.read_back_session(&session).await;
+        host.fixture.runtime.sleep(SECOND).await;
+        assert_eq!(engine.get_pinned_bytes(), 0);
+        host.fixture.store.set_faults(|_, _| Some(crate::store::Fault::Fail));
+        host.fixture.check_restore(&snapshot, &session.vm).await.unwrap();
+    });
+}
+
+#[test]
+fn scrub_does_not_read_a_pin_that_an_eviction_has_renewed_since_the_listing() {
+    run_cache_test(async |host| {
+        let (engine, session) = (&host.fixture.engine, host.save_and_pin_session("a").await);
+        let pins = engine.list_due_pins(&PinSelection::All, 100);
+        host.read_back_session(&session).await;
+        let (request_count, pinned_bytes) = (engine.stats().requests, engine.get_pinned_bytes());
+        for pin in &pins {
+            engine.scrub_pin(pin, &PinSelection::All, |_| async { Ok(None) }).await.unwrap();
+        }
+        assert_eq!((pins.len(), engine.stats().requests), (4, request_count));
+        assert_eq!(engine.get_pinned_bytes(), pinned_bytes);
+    });
+}
+
+#[test]
+fn drain_scrubs_only_the_sessions_without_a_vm_until_the_host_is_empty() {
+    run_cache_test(async |host| {
+        let session = host.save_and_pin_session("running").await;
+        host.save_and_pin_session("idle").await;
+        let pins =
+            host.fixture.engine.list_due_pins(&PinSelection::Idle([session.name].into()), 100);
+        assert_eq!(pins.len(), 4);
+        assert!(pins.iter().all(|pin| format!("{pin:?}").contains("/sessions/idle/")), "{pins:?}");
+    });
 }

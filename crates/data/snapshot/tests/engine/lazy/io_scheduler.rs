@@ -1,7 +1,9 @@
 //! The guarantees of the I/O scheduler, on a store whose bandwidth all hosts share.
 
+use std::pin::pin;
+
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, select};
 use sandplane_lifecycle::{SnapshotRef, StoreId};
 use sandplane_runtime::{Runtime, Task};
 use sandplane_runtime_sim::{CpuConfig, MachineConfig, SimStore, StoreConfig};
@@ -278,6 +280,32 @@ fn window_recovers_on_a_store_that_stays_slower() {
             let time = fleet.measure_time(host.load_new_vm()).await;
             assert!(time < time_on_new_host + max_delay, "{divisor}: {time:?}");
         });
+    }
+}
+
+/// Returns the duration of 32 loads while each connection has the next of `speed_factors` in each `interval`.
+fn measure_loads_at_speeds(speed_factors: &[u64], interval: Duration) -> Duration {
+    run_fleet_test(async |fleet| {
+        let vary_speed = async {
+            for factor in speed_factors.iter().cycle() {
+                let bandwidth = Some(ByteSize(CONNECTION_BANDWIDTH / 4 * factor));
+                fleet.configure_store(|profile| profile.connection_bandwidth = bandwidth);
+                fleet.runtime.sleep(interval).await;
+            }
+        };
+        let host = fleet.add_host(CpuConfig::default());
+        let load = async { drop(join_all(host.start_loads(32).await).await) };
+        fleet.measure_time(select(pin!(vary_speed), pin!(load))).await
+    })
+}
+
+#[test]
+fn connections_whose_speed_alternates_do_not_collapse_the_window() {
+    // 32 loads of 62 reads of at most 175 ms, on two connections.
+    let max_duration = 32 * 62 * Duration::from_millis(175) / 2;
+    for interval in [SECOND / 10, SECOND / 5, SECOND / 3, SECOND] {
+        let time = measure_loads_at_speeds(&[2, 1], interval);
+        assert!(time < max_duration, "{interval:?}: {time:?}");
     }
 }
 
