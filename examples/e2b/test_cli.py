@@ -28,8 +28,17 @@ class CliTest(unittest.TestCase):
             run_session("exec", *options, self.session_id, "sh", "-c", script, "$A *", stdin=data),
             (7, data, b"root /tmp b $A *\n"),
         )
-        exit_code, output, _ = run_session("shell", self.session_id, stdin=b"tty; exit 3\n")
-        self.assertEqual((exit_code, b"/dev/pts/" in output), (3, True))
+        result = run_session("shell", self.session_id, stdin=b"tty; exit 3")
+        self.assertEqual(result, (3, b"not a tty\n", b""))
+        controller, terminal = os.openpty()
+        self.addCleanup(os.close, controller)
+        self.addCleanup(os.close, terminal)
+        os.write(controller, b"tty; exit 3\n")
+        command = ["sandplane", "session", "shell", self.session_id]
+        shell = subprocess.run(
+            command, stdin=terminal, capture_output=True, timeout=TIMEOUT, check=False
+        )
+        self.assertEqual((shell.returncode, b"/dev/pts/" in shell.stdout), (3, True))
 
     def test_exec_continues_through_a_migration(self) -> None:
         command = ["sandplane", "session", "exec", "-i", self.session_id, "sh", "-c", "echo 1; cat"]
