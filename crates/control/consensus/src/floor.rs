@@ -72,6 +72,7 @@ impl<M: StateMachine> Node<M> {
             self.runtime.sleep(self.config.tuning.rpc_timeout).await;
         };
 
+        self.announce_joint_recovery(&replies).await;
         let floor = get_log_floor(&replies);
         if floor.is_none() {
             tracing::info!(
@@ -100,7 +101,13 @@ impl<M: StateMachine> Node<M> {
             let reached = self.log.durable_position.wait_until(|position| *position >= floor);
             let relearn = async {
                 self.runtime.sleep(self.config.tuning.election_timeout * 2).await;
-                get_log_floor(&self.collect_floor_replies().await)
+                let replies = self.collect_floor_replies().await;
+                let new_floor = get_log_floor(&replies);
+                // Each announcement stops all commands for a while, and an unchanged floor needs none.
+                if new_floor < floor {
+                    self.announce_joint_recovery(&replies).await;
+                }
+                new_floor
             };
             let Some(new_floor) = run_until(reached, relearn).await else { break };
             if new_floor < floor {
@@ -116,16 +123,20 @@ impl<M: StateMachine> Node<M> {
         last_position >= *self.log_floor.lock() || is_bug_planted("r13_votes_below_log_floor")
     }
 
-    /// Returns a fresh reply from every member, except for lost peers that do not answer. Announces a
-    /// joint recovery unless all peers have caught up.
+    /// Returns a fresh reply from every member, except for lost peers that do not answer.
     async fn collect_floor_replies(&self) -> Vec<FloorReply> {
-        let query = QueryFloor { nonce: self.runtime.random_u64(), is_joint_recovery: false };
-        let replies = self.query_members(query).await;
+        let nonce = self.runtime.random_u64();
+        self.query_members(QueryFloor { nonce, is_joint_recovery: false }).await
+    }
+
+    /// Does nothing if `replies` show that all peers have caught up.
+    async fn announce_joint_recovery(&self, replies: &[FloorReply]) {
         let caught_up_count = replies.iter().filter(|reply| reply.has_caught_up).count();
-        if caught_up_count + 1 < self.config.peers.len() {
-            self.query_members(QueryFloor { is_joint_recovery: true, ..query }).await;
+        if let Some(&FloorReply { nonce, .. }) = replies.first()
+            && caught_up_count + 1 < self.config.peers.len()
+        {
+            self.query_members(QueryFloor { nonce, is_joint_recovery: true }).await;
         }
-        replies
     }
 
     async fn query_members(&self, query: QueryFloor) -> Vec<FloorReply> {

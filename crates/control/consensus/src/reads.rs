@@ -1,9 +1,12 @@
 //! Leadership confirmations and read barriers. Concurrent calls share one quorum round.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
+use parking_lot::Mutex;
+use sandplane_runtime::Instant;
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::{Notify, Semaphore};
 
@@ -47,12 +50,14 @@ pub(crate) struct Reads {
     confirmations: Rounds<Option<Position>>,
     /// Queries to the leader, wherever it is. A round retries until it succeeds.
     barriers: Rounds<Position>,
+    /// When the latest of `barriers` ended.
+    barrier_time: Mutex<Option<Instant>>,
 }
 
 impl Reads {
     pub(crate) fn new(capacity: usize) -> Self {
-        let (confirmations, barriers) = Default::default();
-        Self { permits: Semaphore::new(capacity), confirmations, barriers }
+        let (confirmations, barriers, barrier_time) = Default::default();
+        Self { permits: Semaphore::new(capacity), confirmations, barriers, barrier_time }
     }
 }
 
@@ -79,7 +84,30 @@ impl<M: StateMachine> Node<M> {
     pub(crate) async fn serve_reads(&self) {
         let confirmations = self.reads.confirmations.serve(|| self.run_quorum_round());
         let barriers = self.reads.barriers.serve(|| self.fetch_read_position());
-        futures::join!(confirmations, barriers);
+        futures::join!(confirmations, barriers, self.probe_quorum());
+    }
+
+    /// Returns whether a follower and its leader are a quorum.
+    fn is_pair_a_quorum(&self) -> bool {
+        self.config.peers.len() <= 3
+    }
+
+    /// Returns whether a follower that hears its leader has also had evidence of a quorum within `max_age`.
+    pub(crate) fn is_quorum_confirmed(&self, max_age: Duration) -> bool {
+        self.is_pair_a_quorum()
+            || self
+                .reads
+                .barrier_time
+                .lock()
+                .is_some_and(|time| self.runtime.now() - time < max_age)
+    }
+
+    /// Keeps `barrier_time` recent, because a leader without a quorum still sends heartbeats.
+    async fn probe_quorum(&self) {
+        while !self.is_pair_a_quorum() {
+            self.runtime.sleep(self.config.tuning.election_timeout).await;
+            self.reads.barriers.join().await;
+        }
     }
 
     async fn run_quorum_round(&self) -> Option<Position> {
@@ -103,6 +131,7 @@ impl<M: StateMachine> Node<M> {
         loop {
             let leader = self.log.leader.wait_for(|leader| *leader).await;
             if let Some(Some(position)) = self.run_while_leading(leader, query(leader)).await {
+                *self.reads.barrier_time.lock() = Some(self.runtime.now());
                 return position;
             }
             self.wait_before_retry(&mut backoff).await;

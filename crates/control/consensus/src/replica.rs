@@ -222,14 +222,16 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns whether the replica has caught up since it started, and has recently heard from a
-    /// leader or, as the leader, from a quorum.
+    /// quorum, or from a leader that has one.
     pub fn is_ready(&self) -> bool {
         let node = &self.node;
         let Ok(raft) = node.get_raft() else { return false };
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
-        let contact = metrics.last_quorum_acked.or(metrics.last_leader_contact);
         let max_silence = node.config.tuning.election_timeout * MAX_SILENT_ELECTION_TIMEOUTS;
+        let leader_contact =
+            metrics.last_leader_contact.filter(|_| node.is_quorum_confirmed(max_silence));
+        let contact = metrics.last_quorum_acked.or(leader_contact);
         let has_contact = node.config.peers.len() == 1
             || contact
                 .is_some_and(|it| call_in_scope(&node.runtime, || it.elapsed()) < max_silence);

@@ -26,6 +26,28 @@ pub(crate) fn assert_unavailable(cluster: &Cluster, id: usize) {
 }
 
 #[test]
+fn replicas_below_their_floor_announce_their_joint_recovery_once() {
+    let mut cluster = Cluster::new(1, 5, &Tuning::default(), &MachineConfig::default());
+    cluster.start_all();
+    cluster.wait_until_ready();
+    let leader = cluster.find_leader().unwrap();
+    let returning = [1, 2].map(|offset| (leader + offset) % 5);
+    returning.into_iter().for_each(|id| cluster.kill(id));
+    cluster.append(leader, 5);
+    let names = returning.map(|id| cluster.machines[id].name().to_owned());
+    cluster.simulation.network().set_filter(move |message| {
+        let is_involved = names.iter().any(|name| message.destination.name() == name);
+        (is_involved && !message.path.ends_with("/floor")).then_some(MessageAction::Drop)
+    });
+    let initial_count = cluster.get_replica(leader).get_joint_recovery_count();
+    returning.into_iter().for_each(|id| cluster.start(id));
+    cluster.simulation.run_for(20 * SECOND);
+    assert_eq!(cluster.get_replica(leader).get_joint_recovery_count(), initial_count + 2);
+    end_network_faults(&cluster);
+    cluster.check_convergence();
+}
+
+#[test]
 fn a_cluster_initializes_only_when_every_member_is_empty() {
     let mut cluster = Cluster::new(1, 3, &Tuning::default(), &MachineConfig::default());
     cluster.configs[0].lost_peers = [2].into();

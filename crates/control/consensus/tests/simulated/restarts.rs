@@ -116,3 +116,17 @@ fn three_replicas_grow_to_five_in_any_order_and_cannot_return() {
         assert!(matches!(cluster.try_start(0), Err(StartError::Config(_))));
     }
 }
+
+#[test]
+fn neither_of_two_remaining_replicas_of_five_is_ready() {
+    let mut cluster = Cluster::new(1, 5, &Tuning::default(), &MachineConfig::default());
+    cluster.start_all();
+    cluster.wait_until_ready();
+    let leader = cluster.find_leader().unwrap();
+    for (offset, is_ready) in [(2, true), (3, true), (4, false)] {
+        cluster.kill((leader + offset) % 5);
+        cluster.simulation.run_for(4 * SECOND);
+        let readiness = [leader, (leader + 1) % 5].map(|id| cluster.get_replica(id).is_ready());
+        assert_eq!(readiness, [is_ready; 2]);
+    }
+}
