@@ -10,6 +10,8 @@ With --distant-replicas the store is healthy, and the round trip between replica
 state takes about 60 s (architecture.md: "Round trips below 10 s make the cluster slower, but do not stop it"). Its
 control has 10 ms.
 With --no-labels the state has 1,000,000 sessions without labels, and the round trip of --distant-replicas is 200 ms.
+With --full-size it has 2,000,000 such sessions, the round trip is 50 ms, and after the first 32 s the store also fails
+for 3 s of every 10. That needs 8 GiB of memory.
 """
 
 import sys
@@ -17,7 +19,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness import Cluster, check_that, run_case
+from harness import Cluster, check_that, run_case, start_task
 from harness.overload_support import (
     IS_CONTROL,
     SMALL_VM,
@@ -29,10 +31,20 @@ from harness.overload_support import (
 )
 from harness.recovery_support import HostSupervisor, get_problems, wait_for_archive
 
-HAS_LABELS, IS_DISTANT = "--no-labels" not in sys.argv, "--distant-replicas" in sys.argv
+IS_FULL_SIZE = "--full-size" in sys.argv
+HAS_LABELS = "--no-labels" not in sys.argv and not IS_FULL_SIZE
+IS_DISTANT = "--distant-replicas" in sys.argv or IS_FULL_SIZE
 STORE_OUTAGE_SECONDS = 32
 RECOVERY_TIMEOUT = 140
 MAX_LOG_MIB = 1500
+
+
+def interrupt_store(cluster):
+    while True:
+        time.sleep(7)
+        cluster.set_store_profile(error_probability=1.0)
+        time.sleep(3)
+        cluster.set_store_profile()
 
 
 def check_recovery_ends():
@@ -41,16 +53,16 @@ def check_recovery_ends():
     if HAS_LABELS:
         create_idle_forks(cluster, 200_000, metadata={"description": "x" * 1800})
     else:
-        create_idle_forks(cluster, 1_000_000)
+        create_idle_forks(cluster, 2_000_000 if IS_FULL_SIZE else 1_000_000)
     wait_for_archive(cluster)
     cluster_id = get_cluster_id(cluster)
 
     for node in cluster.coordinators:
         node.stop_process()
         node.erase_data()
-    has_store_outage = not IS_DISTANT and not IS_CONTROL
+    has_store_outage = (IS_FULL_SIZE or not IS_DISTANT) and not IS_CONTROL
     if IS_DISTANT:
-        cluster.set_round_trip(0.01 if IS_CONTROL else 0.05 if HAS_LABELS else 0.2)
+        cluster.set_round_trip(0.01 if IS_CONTROL else 0.05 if HAS_LABELS or IS_FULL_SIZE else 0.2)
     if has_store_outage:
         cluster.set_store_profile(error_probability=1.0)
     for node in cluster.coordinators:
@@ -59,6 +71,8 @@ def check_recovery_ends():
     if has_store_outage:
         time.sleep(STORE_OUTAGE_SECONDS)
         cluster.set_store_profile()
+        if IS_FULL_SIZE:
+            start_task(interrupt_store, cluster)
 
     start_time, replica = time.monotonic(), cluster.coordinators[0]
     is_recovered, elapsed = False, 0
@@ -70,8 +84,9 @@ def check_recovery_ends():
     check_that(is_recovered, "the recovery ends", "" if is_recovered else get_problems(cluster))
     return (
         f"recovered={is_recovered} after {elapsed:.0f} s and {failure_count} refused steps; "
-        f"replica 1 uses {get_resident_mib(replica)} MiB of memory, and has a log of {get_log_mib(replica)} MiB"
+        f"replica 1 uses {get_resident_mib(replica)} MiB of memory, and has a log of {get_log_mib(replica)} MiB; "
+        f"the replicas' peaks are {[get_resident_mib(node, 'VmHWM') for node in cluster.coordinators]} MiB"
     )
 
 
-run_case(check_recovery_ends, timeout=300)
+run_case(check_recovery_ends, timeout=600 if IS_FULL_SIZE else 300)

@@ -1,5 +1,7 @@
 //! Bases: backups of the whole state, stored in parts so that a writer holds one part at a time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -8,9 +10,12 @@ use sandplane_lifecycle::{LogIndex, Term};
 use sandplane_runtime::{CpuWork, StoreError};
 use serde::{Deserialize, Serialize};
 
+use crate::requests::{MAX_FAILED_ATTEMPTS, is_transient};
 use crate::{Archive, ArchiveEnd, ArchiveError};
 
 const MAX_CONCURRENT_PART_READS: usize = 4;
+/// A base of several parts is given up after this long without a stored part, because its repeat starts at the first.
+const PART_WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A stored copy of the state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +29,14 @@ pub struct Base {
     /// Separates the bases of concurrent writers.
     pub(crate) nonce: u64,
     pub(crate) part_count: u32,
+}
+
+/// The first `part_count` parts of `base`.
+#[derive(Default)]
+pub(crate) struct PartBuffer {
+    base: Option<Base>,
+    part_count: u32,
+    bytes: Vec<u8>,
 }
 
 impl Archive {
@@ -52,7 +65,13 @@ impl Archive {
         let mut base = self.send_with_retries(create_first_part).await?;
         while let Some(block) = blocks.next().await {
             let key = self.keys.format_part_key(&base, base.part_count);
-            self.send_with_retries(|| self.store.put(&key, block.clone()).err_into()).await?;
+            let put = || self.store.put(&key, block.clone()).err_into();
+            let deadline = self.runtime.now() + PART_WRITE_TIMEOUT;
+            while let result @ Err(_) = self.send_with_retries(put).await {
+                if !is_transient(&result) || self.runtime.now() > deadline {
+                    result?;
+                }
+            }
             base.part_count += 1;
         }
         Ok(base)
@@ -96,25 +115,49 @@ impl Archive {
         verifier.verify().map_err(|cause| ArchiveError::Damaged { key, cause })
     }
 
-    pub(crate) async fn read_base<M: StateMachine>(&self, base: Base) -> Result<M, ArchiveError> {
-        let read_part = |part_index| self.read_part(base, part_index);
-        let read_state = || async move {
-            let parts = stream::iter(0..base.part_count).map(read_part);
-            let bytes = parts.buffered(MAX_CONCURRENT_PART_READS).try_concat().await?;
-            let work = CpuWork::Serialize(bytes.len() as u64);
-            let decode = move || match Backup::<M>::decode(&bytes)? {
-                backup if backup.index == base.index => Ok(backup.state),
-                backup => Err(FormatError::Malformed(format!(
-                    "it has index {} instead of {}",
-                    backup.index, base.index
-                ))),
-            };
-            let result = self.runtime.compute(work, decode).await;
-            result.map_err(|cause| ArchiveError::Damaged {
-                key: self.keys.format_part_key(&base, 0),
-                cause,
-            })
+    /// Reads the parts of `base` that `buffer` lacks, and decodes it. `buffer` keeps them if the store fails.
+    pub(crate) async fn read_base<M: StateMachine>(
+        &self,
+        base: Base,
+        buffer: &mut PartBuffer,
+    ) -> Result<M, ArchiveError> {
+        for _ in 1..MAX_FAILED_ATTEMPTS {
+            let result = self.read_base_once(base, buffer).await;
+            if !is_transient(&result) {
+                return result;
+            }
+        }
+        self.read_base_once(base, buffer).await
+    }
+
+    async fn read_base_once<M: StateMachine>(
+        &self,
+        base: Base,
+        buffer: &mut PartBuffer,
+    ) -> Result<M, ArchiveError> {
+        if buffer.base != Some(base) {
+            *buffer = PartBuffer { base: Some(base), ..PartBuffer::default() };
+        }
+        let reads = stream::iter(buffer.part_count..base.part_count)
+            .map(|part_index| self.read_part(base, part_index));
+        let mut parts = reads.buffered(MAX_CONCURRENT_PART_READS);
+        while let Some(part) = parts.try_next().await? {
+            buffer.bytes.extend(part);
+            buffer.part_count += 1;
+        }
+        let bytes = std::mem::take(buffer).bytes;
+        let work = CpuWork::Serialize(bytes.len() as u64);
+        let decode = move || match Backup::<M>::decode(&bytes)? {
+            backup if backup.index == base.index => Ok(backup.state),
+            backup => Err(FormatError::Malformed(format!(
+                "it has index {} instead of {}",
+                backup.index, base.index
+            ))),
         };
-        self.send_with_retries(read_state).await
+        let result = self.runtime.compute(work, decode).await;
+        result.map_err(|cause| ArchiveError::Damaged {
+            key: self.keys.format_part_key(&base, 0),
+            cause,
+        })
     }
 }

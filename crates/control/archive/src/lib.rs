@@ -26,7 +26,7 @@ use sandplane_runtime::{HedgePolicy, ObjectStore, Runtime, StoreError};
 pub use crate::base::Base;
 use crate::keys::KeySpace;
 pub use crate::keys::format_archive_prefix;
-pub use crate::reader::Replay;
+pub use crate::reader::{LoadProgress, Replay};
 pub use crate::segment::ArchiveEnd;
 pub use crate::writer::{NewSegment, SegmentContents, UncheckedSegment};
 

@@ -1,12 +1,14 @@
 //! Finding the archive's end, and replaying it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use sandplane_consensus::{CommittedCommand, FormatError, StateMachine};
 use sandplane_lifecycle::LogIndex;
-use sandplane_runtime::StoreError;
+use sandplane_runtime::{CpuWork, StoreError};
 
+use crate::base::PartBuffer;
 use crate::keys::parse_sequence;
 use crate::segment::{Segment, SegmentKind};
 use crate::{Archive, ArchiveEnd, ArchiveError, Base};
@@ -20,6 +22,15 @@ pub struct Replay<M> {
     pub state: M,
     /// The last segment that was applied.
     pub end: ArchiveEnd,
+}
+
+/// What an unfinished [`Archive::continue_load`] has read.
+#[derive(Default)]
+pub struct LoadProgress<M> {
+    parts: PartBuffer,
+    base: Option<(Base, M)>,
+    /// The last segments after `base`, in descending order.
+    segments: Vec<StoredSegment>,
 }
 
 pub(crate) type StoredSegment = (ArchiveEnd, Vec<CommittedCommand>);
@@ -84,27 +95,53 @@ impl Archive {
 
     /// Loads the newest intact base and replays to the end. Returns `None` if the archive has no state.
     pub async fn load<M: StateMachine>(&self) -> Result<Option<Replay<M>>, ArchiveError> {
+        self.continue_load(&mut LoadProgress::default()).await
+    }
+
+    /// Like [`Self::load`], but does not read again what a failed call has left in `progress`.
+    pub async fn continue_load<M: StateMachine>(
+        &self,
+        progress: &mut LoadProgress<M>,
+    ) -> Result<Option<Replay<M>>, ArchiveError> {
         let Some(end) = self.find_end().await? else { return Ok(None) };
-        let [Some(newest_base), older_base] = end.header.bases else { return Ok(None) };
-        let (base, state) = match (self.read_base(newest_base).await, older_base) {
-            (Ok(state), _) => (newest_base, state),
-            (
-                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Damaged { .. })),
-                Some(base),
-            ) => {
-                tracing::warn!(%error, "replaying the archived log from its older base");
-                (base, self.read_base(base).await?)
-            }
-            (Err(error), _) => return Err(error),
-        };
-        let (mut replay, mut loaded_base) = (Replay { state, end }, Some(base));
-        for segment in self.read_chain(base.first_sequence, &end).await? {
+        let LoadProgress { parts, base, segments } = progress;
+        base.take_if(|(base, _)| !end.header.bases.contains(&Some(*base)));
+        if base.is_none() || segments.first().is_some_and(|(last, _)| *last != end) {
+            segments.clear();
+        }
+        if base.is_none() {
+            *base = self.read_intact_base(&end, parts).await?;
+        }
+        let Some((loaded_base, state)) = base.clone() else { return Ok(None) };
+        self.extend_chain(loaded_base.first_sequence, &end, segments).await?;
+        *base = None;
+        let (mut replay, mut loaded_base) = (Replay { state, end }, Some(loaded_base));
+        for segment in std::mem::take(segments).into_iter().rev() {
             self.apply_segment(&mut replay, segment, &mut loaded_base).await?;
         }
         Ok(Some(replay))
     }
 
-    /// Applies the segments that follow `replay`. After an error it is still the state at its `end`.
+    async fn read_intact_base<M: StateMachine>(
+        &self,
+        end: &ArchiveEnd,
+        parts: &mut PartBuffer,
+    ) -> Result<Option<(Base, M)>, ArchiveError> {
+        let [Some(newest_base), older_base] = end.header.bases else { return Ok(None) };
+        match (self.read_base(newest_base, parts).await, older_base) {
+            (
+                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Damaged { .. })),
+                Some(base),
+            ) => {
+                tracing::warn!(%error, "replaying the archived log from its older base");
+                Ok(Some((base, self.read_base(base, parts).await?)))
+            }
+            (result, _) => Ok(Some((newest_base, result?))),
+        }
+    }
+
+    /// Applies the segments that follow `replay`. After an error it is still the state at its `end`, but
+    /// not after a cancellation.
     pub async fn replay_further<M: StateMachine>(
         &self,
         replay: &mut Replay<M>,
@@ -116,7 +153,9 @@ impl Archive {
             *replay = self.load().await?.ok_or_else(create_error)?;
             return Ok(());
         }
-        for segment in self.read_chain(sequence + 1, &end).await? {
+        let mut segments = Vec::new();
+        self.extend_chain(sequence + 1, &end, &mut segments).await?;
+        for segment in segments.into_iter().rev() {
             check_chain(Some(&replay.end), &segment.0)?;
             self.apply_segment(replay, segment, &mut None).await?;
         }
@@ -129,33 +168,37 @@ impl Archive {
     /// Reads every object that a replay from the newest base of `end` needs, and keeps none.
     pub async fn verify(&self, end: &ArchiveEnd) -> Result<(), ArchiveError> {
         let Some(base) = end.get_newest_base() else { return Ok(()) };
-        self.visit_chain(base.first_sequence, end, drop).await?;
+        self.visit_chain(base.first_sequence..end.position.sequence + 1, Some(end.hash), drop)
+            .await?;
         self.send_with_retries(|| self.verify_base(base)).await
     }
 
-    /// Returns the segments from `first_sequence` on whose hashes lead to `end`, in ascending order.
-    async fn read_chain(
+    /// Completes `segments`, which descend from `end` and whose hashes lead to it, down to `first_sequence`.
+    async fn extend_chain(
         &self,
         first_sequence: u64,
         end: &ArchiveEnd,
-    ) -> Result<Vec<StoredSegment>, ArchiveError> {
-        let mut segments = Vec::new();
-        self.visit_chain(first_sequence, end, |segment| segments.push(segment)).await?;
-        segments.reverse();
-        Ok(segments)
+        segments: &mut Vec<StoredSegment>,
+    ) -> Result<(), ArchiveError> {
+        let (sequences, hash) = match segments.last() {
+            Some((first, _)) => {
+                (first_sequence..first.position.sequence, first.header.previous_hash)
+            }
+            None => (first_sequence..end.position.sequence + 1, Some(end.hash)),
+        };
+        self.visit_chain(sequences, hash, |segment| segments.push(segment)).await
     }
 
-    /// Calls `visit` with the segments of [`Self::read_chain`], in descending order.
+    /// Calls `visit` with the segments of `sequences` in descending order. The last has `expected_hash`.
     async fn visit_chain(
         &self,
-        first_sequence: u64,
-        end: &ArchiveEnd,
+        sequences: Range<u64>,
+        mut expected_hash: Option<[u8; 32]>,
         mut visit: impl FnMut(StoredSegment),
     ) -> Result<(), ArchiveError> {
-        let sequences = stream::iter((first_sequence..=end.position.sequence).rev());
+        let sequences = stream::iter(sequences.rev());
         let reads = sequences.map(|sequence| self.read_required_segment(sequence));
         let mut reads = reads.buffered(MAX_CONCURRENT_SEGMENT_READS);
-        let mut expected_hash = Some(end.hash);
         while let Some(segment) = reads.next().await {
             let mut segment = segment?;
             if Some(segment.0.hash) != expected_hash {
@@ -182,7 +225,8 @@ impl Archive {
         if end.header.kind == SegmentKind::Base
             && let Some(base) = end.get_newest_base().filter(|&base| Some(base) != *loaded_base)
         {
-            (replay.state, *loaded_base) = (self.read_base(base).await?, Some(base));
+            (replay.state, *loaded_base) =
+                (self.read_base(base, &mut PartBuffer::default()).await?, Some(base));
         }
         let included_index = loaded_base.map_or(LogIndex(0), |base| base.index);
         let decode_command = |CommittedCommand { term, index, command }| match M::decode_command(
@@ -197,10 +241,16 @@ impl Archive {
             }),
         };
         let commands = commands.into_iter().filter(|command| command.index > included_index);
-        for (term, index, command) in commands.map(decode_command).collect::<Result<Vec<_>, _>>()? {
-            replay.state.apply(term, index, command);
-        }
-        replay.end = end;
+        let commands = commands.map(decode_command).collect::<Result<Vec<_>, _>>()?;
+        let mut state = std::mem::take(&mut replay.state);
+        let apply = move || {
+            for (term, index, command) in commands {
+                state.apply(term, index, command);
+            }
+            state
+        };
+        (replay.state, replay.end) =
+            (self.runtime.compute(CpuWork::Serialize(0), apply).await, end);
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use sandplane_runtime::{Backoff, HedgeConfig, HedgePolicy, HedgedCall, StoreErro
 
 use crate::{Archive, ArchiveError};
 
-const MAX_FAILED_ATTEMPTS: u32 = 8;
+pub(crate) const MAX_FAILED_ATTEMPTS: u32 = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -28,7 +28,7 @@ pub(crate) fn create_hedge_policy() -> HedgePolicy {
 }
 
 /// Returns whether another attempt can have another result. A read can be corrupt although its object is not.
-fn is_transient<T>(result: &Result<T, ArchiveError>) -> bool {
+pub(crate) fn is_transient<T>(result: &Result<T, ArchiveError>) -> bool {
     matches!(
         result,
         Err(ArchiveError::Store(StoreError::Failed(_) | StoreError::Throttled)

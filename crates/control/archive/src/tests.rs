@@ -1,5 +1,7 @@
 //! The archive on a simulated store.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use sandplane_consensus::{Backup, CommittedCommand, StateMachine};
@@ -105,13 +107,47 @@ fn replay_applies_each_command_once_despite_store_faults() {
             store.configure_faults(|faults| {
                 (faults.conflict_probability, faults.lost_reply_probability) = (0.1, 0.1);
                 (faults.failure_probability, faults.corrupt_probability) = (0.05, 0.05);
-                (faults.late_probability, faults.max_late_delay) =
-                    (0.5, std::time::Duration::from_secs(1));
+                (faults.late_probability, faults.max_late_delay) = (0.5, Duration::from_secs(1));
             });
             let ends = fill_archive(&archive).await;
             assert_eq!(assert_replay(&archive, 27).await.end, ends[9]);
         });
     }
+}
+
+#[test]
+fn interrupted_write_and_load_keep_their_progress() {
+    const BASE_INDEX: u64 = 5000;
+    run_test(0, async |archive, store| {
+        let set_failing = |is_failing: bool| {
+            store.configure_faults(|it| it.failure_probability = f64::from(is_failing))
+        };
+        let fail_after = async |millis| {
+            archive.runtime.sleep(Duration::from_millis(millis)).await;
+            set_failing(true);
+            archive.runtime.sleep(Duration::from_secs(60)).await;
+            set_failing(false);
+        };
+        let (end, ()) = futures::join!(append_base(&archive, None, BASE_INDEX), fail_after(500));
+        let mut end = end.unwrap();
+        for index in 1..=100 {
+            end = append_commands(&archive, &end, BASE_INDEX + index, None).await.unwrap();
+        }
+        let start_time = archive.runtime.now();
+        assert_replay(&archive, BASE_INDEX + 100).await;
+        let load_millis = (archive.runtime.now() - start_time).as_millis() as u64;
+
+        // No call has the time to read everything.
+        let mut progress = LoadProgress::<History>::default();
+        for attempt_index in 0..20 {
+            let load = archive.continue_load(&mut progress);
+            if let (Ok(replay), ()) = futures::join!(load, fail_after(load_millis * 2 / 3)) {
+                assert!(attempt_index > 0);
+                return assert_eq!(replay.unwrap().state.0, Vec::from_iter(1..=BASE_INDEX + 100));
+            }
+        }
+        panic!("20 interrupted loads have not ended");
+    });
 }
 
 #[test]

@@ -17,6 +17,7 @@ use sandplane_runtime::{Disk, Runtime};
 use sandplane_scheduler::Scheduler;
 use sandplane_testpoint::is_bug_planted;
 
+use crate::api::admission::{begin_store_wait, reacquire_permit};
 use crate::archive_progress::ArchiveProgress;
 use crate::backlog::{CommandKind, CommitBacklog, OpenCommand};
 use crate::changes::{Changes, WorkSet};
@@ -124,17 +125,17 @@ impl ClusterHandle {
     /// Commits `command`, and waits until it is archived unless [`Command::get_archive_wait`] exempts
     /// it (R29). After an error other than `overloaded` it may still be applied.
     pub(crate) async fn propose(&self, command: impl Into<Command>) -> Result<Outcome, ApiError> {
-        self.propose_with_timeout(command.into(), SLOW_ARCHIVE_TIMEOUT, || {}).await
+        self.propose_with_timeout(command.into(), SLOW_ARCHIVE_TIMEOUT).await
     }
 
-    /// Like [`Self::propose`], and calls `before_wait` between the commit and a wait for the archive.
+    /// Like [`Self::propose`], with `archive_timeout` for [`Self::wait_for_archive`].
     pub(crate) async fn propose_with_timeout(
         &self,
         mut command: Command,
         archive_timeout: Duration,
-        before_wait: impl FnOnce(),
     ) -> Result<Outcome, ApiError> {
         self.wait_for_comparison(&command).await?;
+        reacquire_permit(&self.runtime).await?;
         let open_command = self.admit_command(&command)?;
         let archived_index = self.archive.get_index();
         self.read(|state| {
@@ -156,7 +157,6 @@ impl ClusterHandle {
         match outcome {
             Err(refusal @ Refusal::Recovering) => Err(ErrorCode::Unavailable.with_message(refusal)),
             Ok(accepted) if delays_reply && self.read(is_archiving) => {
-                before_wait();
                 self.wait_for_archive(accepted.index, archive_timeout).await?;
                 self.confirmed_indexes.insert(accepted.index);
                 Ok(Ok(accepted))
@@ -202,6 +202,7 @@ impl ClusterHandle {
             if archived_index >= index {
                 return Ok(());
             }
+            begin_store_wait()?;
             let progress = self.archive.wait_until_archived(archived_index.next());
             self.runtime.timeout(timeout, progress).await.map_err(|_| {
                 ErrorCode::Unavailable.with_message(format_args!(

@@ -12,6 +12,7 @@ use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
 use crate::STORE_TIMEOUT;
+use crate::api::admission::begin_store_wait;
 use crate::handle::ClusterHandle;
 
 /// A host repeats its request, so a longer wait would only collect duplicates.
@@ -91,7 +92,11 @@ impl ClusterHandle {
             Command::Host(_) => HOST_COMMAND_TIMEOUT,
             _ => self.config.timeouts.silence_before(LeaseState::Suspect) + STORE_TIMEOUT,
         };
-        let wait = self.wait_for_comparison_stage(self.get_required_stage(command));
+        let stage = self.get_required_stage(command);
+        if stage == ComparisonStage::Finished {
+            begin_store_wait()?;
+        }
+        let wait = self.wait_for_comparison_stage(stage);
         self.runtime.timeout(timeout, wait).await.map_err(|_| {
             let source_name = match self.get_comparison_stage() {
                 ComparisonStage::Hosts => "every host",

@@ -133,7 +133,8 @@ pub(crate) fn collect_metrics(node: &Node) -> Registry {
         (
             "waiting_requests",
             "API requests that wait for a host",
-            node.admission.waiters.count_waiters() as u64,
+            (node.admission.waiters.count_waiters() + node.admission.store_waits.count_slots())
+                as u64,
         ),
         ("host_streams", "Open streams from hosts", node.host_streams.count_streams() as u64),
         (

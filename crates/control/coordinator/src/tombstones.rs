@@ -12,6 +12,7 @@ use sandplane_snapshot::SnapshotEngine;
 use sandplane_testpoint::is_bug_planted;
 
 use crate::STORE_TIMEOUT;
+use crate::api::admission::begin_store_wait;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -67,6 +68,7 @@ pub(crate) async fn check_store_with_timeout(
     node: &Node,
     engine: &SnapshotEngine,
 ) -> Result<(), ApiError> {
+    begin_store_wait()?;
     let check = node.runtime.timeout(CHALLENGE_TIMEOUT, check_replica_store(node, engine));
     let result = check.await.map_err(|it| ErrorCode::Unavailable.with_message(it))?;
     result.map_err(|it| ErrorCode::Unavailable.with_message(it))
@@ -126,6 +128,7 @@ pub(crate) async fn has_tombstone(node: &Node, id: &SessionId) -> Result<bool, A
         ))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    begin_store_wait()?;
     let reads = futures::future::try_join(engine.has_tombstone(id), engine.has_cluster_marker());
     let result = node.runtime.timeout(STORE_TIMEOUT, reads).await.map_err(|it| to_error(&it))?;
     let (is_found, has_marker) = result.map_err(|it| to_error(&it))?;
@@ -146,6 +149,7 @@ pub(crate) async fn list_tombstones(
             .with_message(format_args!("cannot list the tombstones in the object store: {cause}"))
     };
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
+    begin_store_wait()?;
     let ids = engine.list_tombstones(is_selected).await.map_err(|error| to_error(&error))?;
     if !engine.read_cluster_marker().await.map_err(|error| to_error(&error))? {
         return Err(to_error(&"it lacks this cluster's marker"));

@@ -196,6 +196,99 @@ fn batch_creates_leave_half_of_the_waiting_slots_to_interactive_ones() {
     assert!(report.violations.is_empty(), "{:?}", report.violations);
 }
 
+/// Sends `method`, `path` and `body` to the first replica, and returns the status.
+async fn send_api_request(cluster: Cluster, method: &str, path: String, body: String) -> u16 {
+    let config = cluster.create_client_config();
+    let request = http::Request::builder()
+        .method(method)
+        .uri(format!("{}/v1/{path}", config.coordinator_urls[0]))
+        .header("authorization", config.api_token.to_header_value());
+    let response = cluster.client_runtime().send(request.body(Body::from(body)).unwrap()).await;
+    response.unwrap().status().as_u16()
+}
+
+#[test]
+fn requests_that_wait_for_the_store_exclude_no_other_request() {
+    const CREATE: &str = r#"{"id": "new-ID", "memory_bytes": 4096, "disk_bytes": 4096}"#;
+    let batch = format!(r#"{{"items": [{CREATE}]}}"#);
+    for (method, path, body, needs_lookup) in [
+        ("POST", "sessions", CREATE, false),
+        ("POST", "sessions", CREATE, true),
+        ("POST", "batch/create-sessions", &batch, false),
+        ("POST", "sessions/ID/expiry", r#"{"expiry": {"retention_seconds": 86400}}"#, false),
+        ("POST", "sessions/ID/fork", r#"{"ids": ["new-ID"], "idle": true}"#, true),
+        ("DELETE", "sessions/ID", "", false),
+    ] {
+        let config = ClusterConfig {
+            max_requests: MAX_REQUESTS,
+            deleted_retention: 10 * SECOND,
+            ..ClusterConfig::default()
+        };
+        let simulation = ClusterSimulation::new(0, config, &RunOptions::default()).unwrap();
+        let report = simulation.run(async |cluster| {
+            cluster.wait_until_ready(60 * SECOND).await;
+            let (world, client) =
+                (cluster.world(), cluster.create_client(cluster.client_runtime()));
+            let ids = Vec::from_iter((0..3 * MAX_REQUESTS).map(|index| format!("s{index}")));
+            for id in ids.iter().map(String::as_str).chain(["idle"]) {
+                evict_session(cluster, &create_session(cluster, id, 1).await).await;
+            }
+            if needs_lookup {
+                client
+                    .delete_session(&create_session(cluster, "deleted", 1).await, None)
+                    .await
+                    .unwrap();
+                while !cluster.read_committed_state(|state| state.has_removed_records()) {
+                    world.sleep(SECOND).await;
+                }
+            }
+            let epoch = client
+                .get_session(&create_session(cluster, "active", 1).await)
+                .await
+                .unwrap()
+                .epoch;
+            let set_blocked = |is_blocked| {
+                for replica in cluster.list_replicas() {
+                    cluster.store().set_blocked(cluster.get_machine(replica), is_blocked);
+                }
+            };
+            world.sleep(SECOND).await;
+            set_blocked(true);
+            let send_in_turn = async |(index, id): (usize, &String)| {
+                world.sleep(SECOND / 20 * index as u32).await;
+                send_api_request(
+                    cluster.clone(),
+                    method,
+                    path.replace("ID", id),
+                    body.replace("ID", id),
+                )
+                .await
+            };
+            let send_others = async {
+                world.sleep(4 * SECOND).await;
+                let evictions = format!(r#"{{"items": [{{"id": "active", "epoch": {epoch}}}]}}"#);
+                for (other_method, other_path, other_body, expected) in [
+                    ("GET", "sessions/active", "", 200),
+                    ("POST", "sessions/active/idle-timeout", r#"{"seconds": 3600}"#, 200),
+                    ("POST", "sessions/idle/resume", "{}", 200),
+                    ("POST", "batch/evict-sessions", &evictions, 200),
+                ] {
+                    let request = send_api_request(
+                        cluster.clone(),
+                        other_method,
+                        other_path.into(),
+                        other_body.into(),
+                    );
+                    assert_eq!(request.await, expected, "{other_path} beside {method} {path}");
+                }
+                set_blocked(false);
+            };
+            futures::join!(join_all(ids.iter().enumerate().map(send_in_turn)), send_others);
+        });
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+    }
+}
+
 /// Sends 2,000 resumes a second for 2 s to a replica whose commits take `commit_time`, while the
 /// replicas' disks stall for `stall_time`. Returns the number of 429s.
 fn count_refused_resumes(commit_time: Duration, stall_time: Duration) -> usize {

@@ -2,9 +2,11 @@
 //!
 //! A request holds a permit of its class while the replica works on it, and gives it up when it
 //! begins to wait for a host. From then on it counts against the limit of [`super::waiters`]. One
-//! that finds no slot there after its commit keeps its permit.
+//! that finds no slot there after its commit keeps its permit. A wait for the object store counts only
+//! against the limit of [`super::store_waits`].
 
 use std::cell::RefCell;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,12 +19,13 @@ use sandplane_lifecycle::{PriorityClass, SessionId};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, RequestLimit};
-use sandplane_runtime::{Body, Request, Response};
+use sandplane_runtime::{Body, Request, Response, Runtime};
 use sandplane_testpoint::is_bug_planted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::access::{Role, authorize_request};
 use super::scope::{confirm_key, run_as};
+use super::store_waits::{StoreSlots, StoreWaitClass, StoreWaits};
 use super::waiters::{Priority, Waiter, Waiters};
 use crate::CoordinatorConfig;
 use crate::backlog::CommandKind;
@@ -37,6 +40,10 @@ const MAX_OPEN_BATCH_ITEMS: usize = 256;
 const MAX_COMMITTING_BATCH_ITEMS: usize = 64;
 const MAX_CONCURRENT_SCANS: usize = 1;
 const ITEM_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch request counts as this many waits for the store, in addition to its items.
+const BATCH_STORE_SLOT_COUNT: usize = 64;
+/// A batch request waits for the store once the archive lags by this much.
+const BATCH_STALL_DURATION: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
     static REQUEST_SLOTS: RefCell<RequestSlots>;
@@ -49,6 +56,28 @@ struct RequestSlots {
     waiter: Option<Waiter>,
     /// Whether its permit is of the half that batch sessions cannot use.
     is_class_busy: bool,
+    /// The limit in which it can wait for the store.
+    store_waits: Option<(Arc<StoreWaits>, StoreWaitClass)>,
+    store_slots: Option<StoreSlots>,
+    /// Has the permit that it has given up for a wait for the store.
+    permit_source: Option<Arc<Semaphore>>,
+}
+
+impl RequestSlots {
+    fn begin_store_wait(&mut self, slot_count: usize) -> Result<(), ApiError> {
+        let Some((waits, class)) = &self.store_waits else { return Ok(()) };
+        if self.store_slots.is_none() {
+            self.store_slots = Some(waits.take_slots(*class, slot_count).ok_or_else(|| {
+                // The request may be committed.
+                ErrorCode::Unavailable.with_message("too many requests wait for the object store")
+            })?);
+        }
+        if let Some(permit) = self.permit.take() {
+            self.permit_source = Some(permit.semaphore().clone());
+        }
+        self.waiter = None;
+        Ok(())
+    }
 }
 
 /// Numbers of refused requests, by class.
@@ -70,6 +99,8 @@ pub(crate) struct Admission {
     pub(super) key_lookups: RequestClass,
     batch_refusal_count: Counter,
     pub(crate) waiters: Arc<Waiters>,
+    pub(crate) store_waits: Arc<StoreWaits>,
+    store_refusal_count: Counter,
     pub(crate) refusal_counts: RefusalCounts,
 }
 
@@ -101,6 +132,8 @@ impl Admission {
             key_lookups: create_class("key", compute_share(8), "lookups of unknown keys"),
             batch_refusal_count: get_counter("batch"),
             waiters: Waiters::new(config.max_requests, get_counter("waiting")),
+            store_waits: StoreWaits::new(config.max_requests),
+            store_refusal_count: get_counter("waiting"),
             refusal_counts,
         }
     }
@@ -140,10 +173,13 @@ pub(super) async fn require_permit(
     if permit.is_err() && class.is_resume {
         node.resume_times.failure_count.inc();
     }
+    let wait_class =
+        if *role == Role::Operator { StoreWaitClass::Operator } else { StoreWaitClass::Client };
     let slots = RequestSlots {
         permit: Some(permit?),
-        waiter: None,
         is_class_busy: class.limit.is_half_exceeded(),
+        store_waits: Some((node.admission.store_waits.clone(), wait_class)),
+        ..RequestSlots::default()
     };
     let key_fence = principal.create_key_fence(node);
     if let Some(fence) = &key_fence {
@@ -194,8 +230,20 @@ pub(super) async fn run_batch_item<T>(
         )));
     };
     confirm_key(node).await?;
-    let slots = RequestSlots { permit: Some(permit), ..RequestSlots::default() };
+    let store_waits = Some((node.admission.store_waits.clone(), StoreWaitClass::Client));
+    let slots = RequestSlots { permit: Some(permit), store_waits, ..RequestSlots::default() };
     REQUEST_SLOTS.scope(RefCell::new(slots), handler).await
+}
+
+/// Makes the calling batch request a wait for the store whenever the archive stalls. It never returns.
+pub(super) async fn release_stalled_batch(node: &Node) -> Infallible {
+    loop {
+        node.runtime.sleep(BATCH_STALL_DURATION).await;
+        if node.archive.get_lag(node.runtime.now()) >= BATCH_STALL_DURATION {
+            // Without slots its items fail at once.
+            with_slots(|slots| slots.begin_store_wait(BATCH_STORE_SLOT_COUNT)).ok();
+        }
+    }
 }
 
 fn with_slots<T>(access: impl FnOnce(&mut RequestSlots) -> T) -> T {
@@ -243,9 +291,45 @@ pub(super) fn begin_wait(node: &Node, id: &SessionId, priority: Priority) {
             slots.waiter = node.admission.waiters.add_waiter(id, priority);
         }
         if slots.waiter.is_some() && !is_bug_planted("waiting_request_keeps_permit") {
-            slots.permit = None;
+            (slots.permit, slots.store_slots) = (None, None);
         }
     });
+}
+
+/// Takes the slot in which the calling create will wait for the store, or gives `overloaded`.
+pub(super) fn reserve_store_wait(node: &Node, priority: PriorityClass) -> Result<(), ApiError> {
+    let admission = &node.admission;
+    let (class, refusal_count) = match priority {
+        PriorityClass::Batch => (StoreWaitClass::BatchCreate, &admission.batch_refusal_count),
+        _ => (StoreWaitClass::Create, &admission.store_refusal_count),
+    };
+    let Some(store_slots) = admission.store_waits.take_slots(class, 1) else {
+        refusal_count.inc();
+        return Err(ErrorCode::Overloaded.with_message(format_args!(
+            "too many requests wait for the object store to create a session of priority {priority}"
+        )));
+    };
+    with_slots(|slots| slots.store_slots = Some(store_slots));
+    Ok(())
+}
+
+/// Exchanges what the calling request holds for a slot among the waits for the store, or gives `unavailable`.
+/// It precedes each such wait that a request can reach, and does nothing outside a request.
+pub(crate) fn begin_store_wait() -> Result<(), ApiError> {
+    REQUEST_SLOTS.try_with(|slots| slots.borrow_mut().begin_store_wait(1)).unwrap_or(Ok(()))
+}
+
+/// Takes the permit that [`begin_store_wait`] has given up, if any. It precedes each commit.
+pub(crate) async fn reacquire_permit(runtime: &Runtime) -> Result<(), ApiError> {
+    let source = REQUEST_SLOTS.try_with(|slots| slots.borrow_mut().permit_source.take());
+    let Ok(Some(source)) = source else { return Ok(()) };
+    let Ok(Ok(permit)) = runtime.timeout(ITEM_PERMIT_TIMEOUT, source.acquire_owned()).await else {
+        return Err(ErrorCode::Overloaded.with_message(format_args!(
+            "the request has waited behind other requests for {ITEM_PERMIT_TIMEOUT:?}"
+        )));
+    };
+    with_slots(|slots| slots.permit = Some(permit));
+    Ok(())
 }
 
 /// Releases the calling request's permit and its slot among the waiters.

@@ -3,10 +3,12 @@
 //! Each item runs the handler of its single route, with its own permit and waiting slot. So it has that
 //! route's checks, idempotency and errors, and a batch saves only connections and HTTP exchanges.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use http::StatusCode;
 use sandplane_protocol::ApiError;
@@ -16,7 +18,7 @@ use sandplane_protocol::api::{
 };
 use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
 
-use super::admission::run_batch_item;
+use super::admission::{release_stalled_batch, run_batch_item};
 use super::replies::SessionJson;
 use super::scope::qualify_name;
 use super::sessions::{create_session, delete_session, evict_session};
@@ -87,8 +89,11 @@ where
         async move { (index, ItemResult::new(id, response.await)) }
     };
     let results = stream::iter(batch.items).enumerate().map(run_item);
-    let mut results: Vec<_> =
-        results.buffer_unordered(node.admission.max_open_batch_items).collect().await;
+    let results = results.buffer_unordered(node.admission.max_open_batch_items).collect::<Vec<_>>();
+    let mut results = match select(results, pin!(release_stalled_batch(node))).await {
+        Either::Left((results, _)) => results,
+        Either::Right((never, _)) => match never {},
+    };
     results.sort_unstable_by_key(|(index, _)| *index);
     Ok(SessionJson(BatchResults {
         results: results.into_iter().map(|(_, result)| result).collect(),

@@ -27,6 +27,7 @@ mod sessions;
 mod settings;
 mod snapshots;
 mod store;
+mod store_waits;
 mod tenant_copies;
 mod tenants;
 mod uploads;
@@ -198,5 +199,5 @@ async fn get_api_document() -> Json<utoipa::openapi::OpenApi> {
 
 /// Commits a client's command. A refusal becomes the matching error response.
 async fn commit(node: &Node, command: impl Into<Command>) -> Result<Accepted, ApiError> {
-    node.propose_with_timeout(command.into(), ARCHIVE_TIMEOUT, || {}).await?.map_err(to_api_error)
+    node.propose_with_timeout(command.into(), ARCHIVE_TIMEOUT).await?.map_err(to_api_error)
 }

@@ -16,7 +16,7 @@ use sandplane_protocol::{ApiError, ErrorCode, api};
 use sandplane_snapshot::check_listable_name;
 use sandplane_testpoint::is_bug_planted;
 
-use super::admission::{begin_wait, check_priority_class, reserve_wait};
+use super::admission::{check_priority_class, reserve_store_wait, reserve_wait};
 use super::capacity::propose_vm_start;
 use super::checkpoint::wait_for_checkpoint;
 use super::commit;
@@ -91,7 +91,7 @@ pub(super) async fn create_session(
     };
     if node.read(|state| state.get_session(&id).is_none_or(|it| it.is_being_created())) {
         check_priority_class(&node, || Some(priority))?;
-        reserve_wait(&node, &id, Priority::Restore)?;
+        reserve_store_wait(&node, priority)?;
     }
     let accepted = propose_creation(&node, &request).await?.map_err(to_api_error)?;
     // A repeat joins a create that is still in progress, and otherwise changes and awaits nothing.
@@ -184,6 +184,9 @@ async fn propose_creation(node: &Node, request: &NewSession) -> Result<Outcome, 
             node.read(|state| (state.may_have_tombstone(id), state.get_required_lookup(id)));
         if is_lookup_needed && has_tombstone(node, id).await? {
             return Ok(Err(Refusal::Dead(DeadReason::Deleted)));
+        }
+        if node.read(|state| state.get_session(id).is_none_or(|it| it.is_being_created())) {
+            reserve_wait(node, id, Priority::Restore)?;
         }
         match propose_vm_start(node, SessionCommand::Create(request.clone(), removal_index)).await?
         {
@@ -322,9 +325,7 @@ pub(super) async fn delete_session(
 ) -> Result<StatusCode, ApiError> {
     check_restored_store(&node, &id).await?;
     let command = SessionCommand::Delete(id.clone(), query.epoch).into();
-    let outcome = node
-        .propose_with_timeout(command, ARCHIVE_TIMEOUT, || begin_wait(&node, &id, Priority::Upload))
-        .await?;
+    let outcome = node.propose_with_timeout(command, ARCHIVE_TIMEOUT).await?;
     outcome.map_err(to_api_error)?;
     let destruction = wait_for_session(
         &node,

@@ -53,7 +53,7 @@ pub(super) async fn create_snapshot(
             name_fence,
         }
         .into();
-        let outcome = node.propose_with_timeout(command, ARCHIVE_TIMEOUT, || {}).await?;
+        let outcome = node.propose_with_timeout(command, ARCHIVE_TIMEOUT).await?;
         is_new = outcome.map_err(to_entry_error)?.is_new;
     }
     let snapshot = node.read(|state| {

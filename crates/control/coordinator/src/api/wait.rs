@@ -1,12 +1,14 @@
 //! Waiting for hosts to carry out a committed command.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select;
 use sandplane_lifecycle::{ClusterState, Session, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 
-use super::admission::begin_wait;
+use super::admission::{begin_store_wait, begin_wait};
 use super::waiters::Priority;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -44,7 +46,7 @@ pub(super) async fn wait_for_archived_save(node: &Node, id: &SessionId) -> Resul
         let archived_id = session.get_archived_snapshot().map(|saved| saved.id);
         (!session.is_save_unarchived() || archived_id >= recorded_id).then_some(Ok(()))
     };
-    wait_for_session(node, id, limit, is_archived).await
+    wait_for_change(node, id, limit, |_| true, is_archived).await
 }
 
 /// Calls `check` after each change of the session until it returns `Some`.
@@ -55,7 +57,19 @@ pub(super) async fn wait_for_archived_save(node: &Node, id: &SessionId) -> Resul
 pub(super) async fn wait_for_session<T>(
     node: &Node,
     id: &SessionId,
+    limit: (Duration, &str),
+    check: impl Fn(&ClusterState, &Session) -> Option<Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let awaits_archive = |session: &Session| session.get_run_index() > node.archive.get_index();
+    wait_for_change(node, id, limit, awaits_archive, check).await
+}
+
+/// Like [`wait_for_session`]. It counts as a wait for the store while the session `awaits_archive`.
+async fn wait_for_change<T>(
+    node: &Node,
+    id: &SessionId,
     (timeout, awaited): (Duration, &str),
+    awaits_archive: impl Fn(&Session) -> bool,
     check: impl Fn(&ClusterState, &Session) -> Option<Result<T, ApiError>>,
 ) -> Result<T, ApiError> {
     let unavailable = |cause: &dyn std::fmt::Display| {
@@ -73,11 +87,22 @@ pub(super) async fn wait_for_session<T>(
             if let Some(result) = result {
                 return result;
             }
-            begin_wait(node, id, priority);
+            let session = node.read(|state| state.get_record(id));
+            let is_store_wait = session.is_some_and(|session| awaits_archive(&session));
+            if is_store_wait {
+                begin_store_wait()?;
+            } else {
+                begin_wait(node, id, priority);
+            }
             if !node.replica.is_ready() {
                 node.replica.read_barrier().await.map_err(|error| unavailable(&error))?;
             }
-            change.await;
+            if is_store_wait {
+                let progress = node.archive.wait_for_position_after(node.archive.get_position());
+                select(pin!(change), pin!(progress)).await;
+            } else {
+                change.await;
+            }
         }
     };
     node.runtime.timeout(timeout, wait).await.map_err(|elapsed| unavailable(&elapsed))?

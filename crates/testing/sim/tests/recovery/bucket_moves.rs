@@ -58,6 +58,28 @@ async fn restore_with_former_bucket(script: &Script, are_hosts_off: bool) -> Byt
 }
 
 #[test]
+fn session_resumes_before_the_opening_if_all_replicas_restart_with_the_new_bucket() {
+    for is_new_store in [true, false] {
+        let is_resumed = async |script: &Script| {
+            let cluster = &script.cluster;
+            script.create_idle_session(1).await;
+            cluster.seal_timeline().await;
+            cluster.list_servers().for_each(|node| cluster.kill_node(node));
+            copy_store(cluster);
+            for node in cluster.list_servers() {
+                cluster.set_wrong_store(node, is_new_store);
+                cluster.start_node(node);
+            }
+            let runtime = cluster.client_runtime();
+            let value = runtime.timeout(Duration::from_secs(30), script.resume_on_host(1)).await;
+            value.is_ok_and(|it| it.is_ok())
+        };
+        // The former bucket cannot show that the replicas have lost no opening.
+        assert_result(None, is_resumed, is_new_store);
+    }
+}
+
+#[test]
 fn recovery_from_the_former_bucket_waits_and_continues_with_the_new_one() {
     let read_recovered_value = async |script: &Script| {
         restore_with_former_bucket(script, false).await;

@@ -23,6 +23,7 @@ use super::{
     MAX_RETRY_DELAY, POLL_INTERVAL, STORE_TIMEOUT, choose_counter_floor, get_adoption_period,
     read_recovered_state, wait_for_engine,
 };
+use crate::api::admission::begin_store_wait;
 use crate::catalog_records::recover_catalog;
 use crate::node::Node;
 
@@ -303,6 +304,9 @@ pub(crate) async fn prepare_recovered_session(
         }
         Ok::<_, RecoveryError>(())
     };
+    if is_accepted || session.dead_reason().is_some() {
+        begin_store_wait()?;
+    }
     // The box keeps the future of an ordinary resume small.
     Box::pin(prepare).await.map_err(|error| {
         ErrorCode::Unavailable
@@ -339,6 +343,7 @@ pub(crate) async fn store_rollback_hint(node: &Node, id: &SessionId) -> Result<(
     let Some(hint) = node.read(|state| state.get_session(id)?.get_rollback_hint()) else {
         return Ok(());
     };
+    begin_store_wait()?;
     let write = async { wait_for_engine(node).await.write_record_hint(&hint).await };
     let error = match node.runtime.timeout(STORE_TIMEOUT, write).await {
         Ok(Ok(())) => return Ok(()),

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, maybe_done, select};
+use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::{ClusterState, Host, LeaseState, LogIndex, RecoveryCommand, Refusal};
 use sandplane_protocol::node::LogPosition;
 use sandplane_protocol::rpc::Rpc;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::evidence::collect_evidence;
 use super::store_binding::get_archived_log;
+use super::store_move::is_address_changed;
 use super::store_witnesses::is_address_recorded;
 use super::unarchived_starts::list_unarchived_starts;
 use crate::archive_progress::ArchiveCondition;
@@ -228,11 +230,41 @@ async fn compare_with_archive(node: &Node) -> Result<(), ApiError> {
     {
         node.propose(RecoveryCommand::FinishComparison(comparison.index)).await?.ok();
     }
-    if !node.has_cluster_store().await {
+    if let Some(end) = end
+        && is_move_current(node, &end).await
+    {
+        // No replica writes the archive before the opening, and a restarted agent needs its index.
+        node.archive.record_end(end);
+    } else if !node.has_cluster_store().await {
         return Err(to_error(&"this replica's object store may be a copy of the cluster's"));
     }
     record_coverage("archive_compared_with_log");
     Ok(())
+}
+
+/// Returns whether the log ends in a bucket move that no lost command has finished: this replica has a new
+/// bucket whose archive has the seal as its `end`, and every `Live` host knows nothing that the log lacks.
+/// The former bucket would have that end after the move too.
+async fn is_move_current(node: &Node, end: &ArchiveEnd) -> bool {
+    let state = node.read(Clone::clone);
+    if node.get_comparison_stage() == ComparisonStage::Finished
+        || state.get_seal_index().is_none()
+        || !is_address_changed(&state, node.config.replica.id, &node.config.store_address)
+        || !end.is_sealed()
+        || Some(end.position.timeline) != state.store_id()
+    {
+        return false;
+    }
+    let is_live = |host: &Host| host.lease().state == LeaseState::Live;
+    let answers = collect_evidence(node, &state, is_live, None, 1).await;
+    let Ok(state) = node.read_linearizable(Clone::clone).await else { return false };
+    let is_current = |host: &Host| {
+        let position = answers.get(host.id()).and_then(|evidence| evidence.position.as_ref());
+        position.is_some_and(|it| {
+            it.log.timeline == state.store_id() && !is_position_lost(node, &state, it)
+        })
+    };
+    state.hosts().any(is_live) && state.hosts().filter(|host| is_live(host)).all(is_current)
 }
 
 /// Starts a recovery if a linearizable state `is_behind` what was read before the call. Returns that state.

@@ -3,6 +3,7 @@
 mod evidence;
 mod gate;
 pub(crate) mod host_stores;
+mod image_upload;
 pub(crate) mod importer;
 pub(crate) mod joint_restart;
 mod replay;
@@ -117,6 +118,10 @@ pub(crate) async fn run_recovery(node: &Node, engine: &SnapshotEngine) {
     let mut replayer = Replayer::new(node);
     loop {
         let stage @ (phase, floor, former_lease_duration) = get_stage();
+        // Only the fence continues the replay of the previous phase.
+        if phase != Some(RecoveryPhase::Fencing) {
+            replayer.clear_cache();
+        }
         if phase.is_none() && former_lease_duration.is_none() {
             // Release e5be025f only recorded the loss.
             if node.read(|state| state.is_log_lost() && state.has_version5_rules()) {

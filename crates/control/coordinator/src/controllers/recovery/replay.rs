@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::StreamExt;
-use sandplane_archive::{ArchiveEnd, ArchiveError, Replay};
+use sandplane_archive::{ArchiveEnd, ArchiveError, LoadProgress, Replay};
 use sandplane_lifecycle::{
     ArchivePosition, BindingBasis, ClusterState, Generation, Host, HostId, Instant, Refusal,
     ReplayStep, TimelineId,
@@ -14,6 +13,7 @@ use sandplane_protocol::node::HostEvidence;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::evidence::collect_evidence;
+use super::image_upload::ImageUploader;
 use super::store_binding::{BindingError, generate_timeline, get_archived_log};
 use super::store_witnesses::find_replica_witnesses;
 use super::timelines::commit_timeline;
@@ -23,7 +23,6 @@ use super::{
 use crate::node::Node;
 use crate::state_machine::ArchivedState;
 
-const MAX_CHUNK_BYTES: usize = 512 << 10;
 const MAX_UNKNOWN_GENERATIONS: u64 = 1000;
 const MAX_NAMED_HOST_COUNT: usize = 20;
 /// A race with a former cluster's writer that lasts this long is reported, and then repeated.
@@ -101,19 +100,26 @@ impl From<ArchiveError> for ReplayError {
 pub(super) struct Replayer<'a> {
     node: &'a Node,
     replay: Option<Replay<ArchivedState>>,
+    load_progress: LoadProgress<ArchivedState>,
+    uploader: ImageUploader<'a>,
     /// The number of consecutive queries that a required host has not answered.
     failed_query_count: u32,
 }
 
 impl<'a> Replayer<'a> {
     pub(super) fn new(node: &'a Node) -> Self {
-        Self { node, replay: None, failed_query_count: 0 }
+        let (load_progress, uploader) = (LoadProgress::default(), ImageUploader::new(node));
+        Self { node, replay: None, load_progress, uploader, failed_query_count: 0 }
+    }
+
+    /// Frees what was read of the archive.
+    pub(super) fn clear_cache(&mut self) {
+        (self.replay, self.load_progress) = Default::default();
     }
 
     /// Replaces the state with the archive's, or starts the importer.
     pub(super) async fn load_archive(&mut self) -> Result<(), ReplayError> {
         let node = self.node;
-        self.replay = None;
         let end = match self.replay_to_end().await {
             Err(ReplayError::NoArchive | ReplayError::UnusableArchive(_))
                 if node.config.recovery.allows_import =>
@@ -200,7 +206,6 @@ impl<'a> Replayer<'a> {
 
     /// Fences the hosts, and commits their evidence and its conclusion.
     pub(super) async fn survey_hosts(&mut self) -> Result<(), ReplayError> {
-        self.replay = None;
         let (node, state) = (self.node, self.node.read(Clone::clone));
         let position = state.get_replayed_position().ok_or(Refusal::StaleObservation)?;
         // A host that was confirmed to be off is asked too, because its answer would spare every consent.
@@ -257,33 +262,30 @@ impl<'a> Replayer<'a> {
         commit_step(node, ReplayStep::AdmitClients).await
     }
 
+    /// A failure of the store discards nothing that was read.
     async fn replay_to_end(&mut self) -> Result<ArchiveEnd, ReplayError> {
+        if self.replay.is_none() {
+            self.uploader.wait_for_other_upload().await;
+        }
         let archive = get_archived_log(self.node).await;
         archive.restore_hidden_commands().await?;
-        let replay = match self.replay.take() {
-            Some(mut replay) => archive.replay_further(&mut replay).await.map(|()| replay)?,
-            None => archive.load().await?.ok_or(ReplayError::NoArchive)?,
+        let result = match self.replay.take() {
+            Some(mut replay) => {
+                let result = archive.replay_further(&mut replay).await;
+                self.replay = Some(replay);
+                result
+            }
+            None => archive.continue_load(&mut self.load_progress).await.map(|it| self.replay = it),
         };
-        Ok(self.replay.insert(replay).end)
+        if !matches!(result, Ok(()) | Err(ArchiveError::Store(_))) {
+            self.clear_cache();
+        }
+        result?;
+        self.replay.as_ref().map(|replay| replay.end).ok_or(ReplayError::NoArchive)
     }
 
-    /// Passes the replayed state to all replicas through the log.
-    async fn install_replay(&self) -> Result<(), ReplayError> {
-        let Replay { state, end } = self.replay.clone().ok_or(ReplayError::NoArchive)?;
-        let (node, upload_id) = (self.node, self.node.runtime.random_u64());
-        let mut blocks = node.replica.encode_state(state);
-        let mut chunk_index = 0;
-        while let Some(block) = blocks.next().await {
-            for chunk in block.chunks(MAX_CHUNK_BYTES) {
-                commit_step(
-                    node,
-                    ReplayStep::AppendImage { upload_id, chunk_index, data: chunk.into() },
-                )
-                .await?;
-                chunk_index += 1;
-            }
-        }
-        commit_step(node, ReplayStep::InstallImage(upload_id, end.position)).await
+    async fn install_replay(&mut self) -> Result<(), ReplayError> {
+        self.uploader.install_image(self.replay.clone().ok_or(ReplayError::NoArchive)?).await
     }
 
     fn check_silent_hosts(

@@ -24,6 +24,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::store_binding::BindingError;
 use super::timelines::MoveError;
 use super::{RecoveryError, STORE_TIMEOUT, read_recovered_state, wait_for_engine};
+use crate::api::admission::begin_store_wait;
 use crate::hosts::get_identity;
 use crate::node::Node;
 
@@ -268,6 +269,7 @@ pub(crate) async fn check_restored_store(node: &Node, id: &SessionId) -> Result<
         return Ok(());
     }
     read_recovered_state(node).await?;
+    begin_store_wait()?;
     Box::pin(check_host_witnesses(node)).await.map_err(|error| {
         ErrorCode::Unavailable.with_message(format_args!(
             "cannot create or delete session {id} after a restore: {error}"

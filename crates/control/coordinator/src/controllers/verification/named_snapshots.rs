@@ -13,6 +13,7 @@ use sandplane_testpoint::is_bug_planted;
 use tokio::sync::Mutex;
 
 use super::repair::read_with_repairs;
+use crate::api::admission::begin_store_wait;
 use crate::gate::RecoveryGate;
 use crate::node::Node;
 
@@ -41,6 +42,7 @@ pub(crate) async fn check_named_snapshot(
     if find_report().is_none() || is_bug_planted("r20_create_ignores_snapshot_damage") {
         return Ok(());
     }
+    begin_store_wait()?;
     let mut failures = node.peer_reader.failed_reads.0.lock().await;
     let Some((snapshot, report_index)) = find_report() else { return Ok(()) };
     let entry = snapshot.get_source().entry;

@@ -145,6 +145,12 @@ impl ClusterState {
         self.recovery.replay.installed_position
     }
 
+    /// Returns the id of the image that the current recovery uploads, and its number of chunks.
+    pub fn get_image_upload(&self) -> Option<(u64, u64)> {
+        let ReplayProgress { upload_id, chunks, .. } = &self.recovery.replay;
+        (!chunks.is_empty()).then_some((*upload_id, chunks.len() as u64))
+    }
+
     /// Returns the timeline that the current recovery has committed. The archive may not have it yet.
     pub fn get_recovery_timeline(&self) -> Option<TimelineId> {
         self.recovery.replay.timeline
@@ -294,7 +300,9 @@ impl Transaction<'_> {
             return Err(Refusal::OutOfRange(format!("the image has index {}", position.index)));
         }
         let chunks = std::mem::take(&mut self.state.recovery.replay.chunks);
-        let mut image: ClusterState = sandplane_encoding::decode(&Vec::from_iter(chunks).concat())
+        let mut bytes = Vec::with_capacity(chunks.iter().map(|chunk| chunk.len()).sum());
+        chunks.into_iter().for_each(|chunk| bytes.extend_from_slice(&chunk));
+        let mut image: ClusterState = sandplane_encoding::decode(&bytes)
             .map_err(|error| Refusal::OutOfRange(format!("the image is malformed: {error}")))?;
         let index_increase = (position.index.0 + INDEX_GAP).saturating_sub(self.index().0);
         image.recovery.index_offset = self.state.recovery.index_offset + index_increase;
@@ -363,7 +371,8 @@ impl Transaction<'_> {
         if replay.has_gap && self.state.has_version6_rules() {
             self.require_region_confirmation();
         }
-        for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
+        // The iterator frees each record once it is replaced.
+        for mut session in self.state.sessions.clone().into_sessions().map(Arc::unwrap_or_clone) {
             // If it has never run, the next agent reports it as unassigned.
             session.starting = None;
             session.forget_migration();
@@ -381,6 +390,7 @@ impl Transaction<'_> {
             session.attempt = session.attempt.max(Attempt(floor));
             session.extension_mut().idle_timeout_generation = Generation(floor);
             self.store_session(session);
+            self.effect = Default::default();
         }
         for (id, host) in self.state.hosts.clone() {
             self.update_host(&id, |host| {

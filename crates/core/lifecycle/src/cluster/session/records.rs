@@ -323,6 +323,10 @@ impl SessionRecords {
         let records = self.iterate_after(cursor).filter(|(_, record)| record.is_idle());
         records.map(|(id, record)| record.decode(id))
     }
+
+    pub(crate) fn into_sessions(self) -> impl Iterator<Item = Arc<Session>> {
+        self.0.into_iter().map(|(id, record)| record.decode(&id))
+    }
 }
 
 #[cfg(test)]
