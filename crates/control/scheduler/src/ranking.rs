@@ -19,6 +19,9 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 /// A cache is given up, whatever the budget, if its host has this many more restores in flight than
 /// the least loaded host. Otherwise sessions that return together would queue on their last host.
 const MAX_EXCESS_RESTORE_COUNT: i64 = 4;
+/// What each further restore costs a host. A few outweigh all free slots and a cache, which a host has after a
+/// reboot: its sessions would otherwise all roll back there at once.
+const EXCESS_RESTORE_COST: i64 = Host::FULL_COST / 2;
 /// In the long run, one placement in this many may give up a cache to balance the load.
 const PLACEMENTS_PER_REBALANCING: u32 = 8;
 /// Number of consecutive placements that may do so.
@@ -105,6 +108,14 @@ impl Scheduler {
             }
         }
         self.set_discounts(&mut hosts);
+        let min_restore_count = hosts.iter().map(|scored| count_restores(scored.host)).min();
+        // A drain fills the empty hosts on purpose.
+        let min_restore_count = min_restore_count.filter(|_| !is_leaving_drain(state, session));
+        let compute_excess_cost = |host: &Host| {
+            let limit = min_restore_count.map_or(i64::MAX, |it| it + MAX_EXCESS_RESTORE_COUNT);
+            (count_restores(host) - limit).max(0) * EXCESS_RESTORE_COST
+        };
+        hosts.iter_mut().for_each(|scored| scored.discount -= compute_excess_cost(scored.host));
         hosts.sort_by_key(ScoredHost::get_score);
         hosts.first().inspect(|scored| self.turnover.record_restore(scored.host.id()));
         let named_hosts = hosts.iter().take(MAX_CANDIDATE_COUNT).map(|scored| Candidate {
@@ -113,9 +124,10 @@ impl Scheduler {
         });
         // The commands in flight can fill the named hosts.
         // After a failure, the least loaded host at that time could be in the failed zone.
-        let any_host = least_loaded
-            .filter(|_| !zones.has_failed_zones())
-            .map(|host| Candidate { host: None, bias: compute_penalty(host) });
+        let any_host = least_loaded.filter(|_| !zones.has_failed_zones()).map(|host| Candidate {
+            host: None,
+            bias: compute_penalty(host) + compute_excess_cost(host),
+        });
         named_hosts.chain(any_host).collect()
     }
 
@@ -146,6 +158,10 @@ impl Scheduler {
             }
         }
     }
+}
+
+fn count_restores(host: &Host) -> i64 {
+    (host.compute_load_cost() - host.compute_slot_cost()) / Host::RESTORE_COST
 }
 
 fn is_leaving_drain(state: &ClusterState, session: &Session) -> bool {
@@ -201,8 +217,10 @@ fn list_hosts<'a>(
             })
         }));
     }
-    // Spreads the commands in flight while all hosts are unhealthy, and finds a cache with little turnover.
-    if untried_host.is_none() || is_leaving_drain(state, session) {
+    // Spreads the commands in flight while all hosts are unhealthy, and finds a host with few restores or a cache
+    // with little turnover.
+    let has_many_restores = |host| count_restores(host) > MAX_EXCESS_RESTORE_COUNT;
+    if untried_host.is_none_or(has_many_restores) || is_leaving_drain(state, session) {
         other_hosts.extend(take_sample(state.list_shuffled_hosts(seed), is_eligible));
     }
     hosts.extend(other_hosts.into_iter().map(|host| (host, Locality::None)));

@@ -582,6 +582,17 @@ fn restores_in_flight_count_as_load() {
 }
 
 #[test]
+fn restores_do_not_queue_on_an_empty_host_of_a_busy_fleet() {
+    let mut fleet = Fleet::new(RulesVersion::LATEST, 2);
+    fleet.add_hosts("old", 15);
+    (0..15 * 50).for_each(|_| drop(fleet.start_session(true)));
+    fleet.add_hosts("new", 1);
+    let hosts: Vec<_> = (0..45).map(|_| fleet.start_session(false)).collect();
+    let count = hosts.iter().filter(|host| *host == "new0").count();
+    assert!((5..=8).contains(&count), "{count} restores on the empty host");
+}
+
+#[test]
 fn restores_do_not_queue_on_a_cache_when_the_rebalancing_budget_is_spent() {
     let mut fleet = Fleet::new(RulesVersion::LATEST, 1);
     fleet.add_hosts("h", 300);
