@@ -18,6 +18,10 @@ const SLOW_FACTOR: f64 = 4.0;
 const MAX_DECREASE_FACTOR: f64 = 8.0;
 /// A fault that is not slow multiplies the limit by this.
 const INCREASE_FACTOR: f64 = 1.05;
+/// The queues together have this many full-size reads in flight for a limit of 1.
+const READS_PER_LIMIT: f64 = 5.0;
+/// At any limit, each queue can have one.
+const MIN_READS: f64 = 2.0;
 const MIN_LIMIT: f64 = 1.0 / 64.0;
 /// The limit ends at this value.
 const MAX_LIMIT: f64 = 2.0 * RESTART_SIZE;
@@ -33,6 +37,8 @@ const BASELINE_LIFETIME: Duration = Duration::from_secs(600);
 pub(super) struct FaultLimit {
     /// The limit on the window's size, and the time of that value.
     limit: Option<(f64, Instant)>,
+    /// Faults that started before this time do not show the effect of the latest decrease.
+    decreased_at: Instant,
     /// The body time of the latest fault, divided by the time above which it was slow.
     last_excess: f64,
     /// The body times of the latest faults, in seconds per byte.
@@ -49,7 +55,8 @@ impl FaultLimit {
         Some(limit * growth).filter(|limit| *limit < MAX_LIMIT)
     }
 
-    pub(super) fn record_fault(&mut self, sample: ReadSample) {
+    /// `bulk_read_count` is the number of the host's bulk reads in flight.
+    pub(super) fn record_fault(&mut self, sample: ReadSample, bulk_read_count: u32) {
         let (now, length) = (sample.ended_at, sample.length.max(1) as f64);
         let seconds = (now - sample.first_byte_at).as_secs_f64();
         let Some(best_byte_time) = self.update_baseline(seconds / length, now) else { return };
@@ -57,8 +64,13 @@ impl FaultLimit {
             MIN_SLOW_DURATION.as_secs_f64().max(SLOW_FACTOR * best_byte_time * length);
         let excess = seconds / max_seconds;
         let common_excess = excess.min(std::mem::replace(&mut self.last_excess, excess));
+        // Reads that started before the latest decrease can fill the host's own link.
+        let is_applied =
+            |limit: f64| f64::from(bulk_read_count) <= (READS_PER_LIMIT * limit).max(MIN_READS);
+        let is_recent = self.decreased_at <= sample.started_at;
         let limit = match self.compute_limit(now) {
-            limit if common_excess > 1.0 => {
+            limit if common_excess > 1.0 && is_recent && limit.is_none_or(is_applied) => {
+                self.decreased_at = now;
                 record_coverage("bulk_reads_limited_by_fault");
                 let divisor = common_excess.min(MAX_DECREASE_FACTOR);
                 Some((limit.unwrap_or(MAX_LIMIT) / divisor).max(MIN_LIMIT))

@@ -186,7 +186,7 @@ impl BulkWindow {
     /// Records a successful GET of `class`.
     pub(crate) fn record_read(&self, class: IoClass, sample: ReadSample) {
         if class == IoClass::Fault {
-            self.update_state(|state| state.fault_limit.record_fault(sample));
+            self.update_state(|state| state.fault_limit.record_fault(sample, state.slot_count));
         } else if class.is_bulk() {
             let is_limited = self.queues.iter().any(PrioritySemaphore::has_waiters);
             self.state.lock().congestion.record_accepted_read(sample);

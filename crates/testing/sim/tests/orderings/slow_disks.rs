@@ -8,8 +8,10 @@ use sandplane_sim::Node;
 
 use crate::script::{Script, create_config, run_script};
 
-/// A read or write takes 50 ms and a sync 150 ms, so a write of one byte passes a probe.
-const THROTTLE: DiskThrottle = DiskThrottle { bandwidth: 1 << 10, operation_rate: 20 };
+/// While this disk is idle, it syncs one byte promptly.
+const THROTTLE: DiskThrottle = DiskThrottle { bandwidth: 10 << 20, operation_rate: 200 };
+/// The same disk behind a queue of other writes.
+const BUSY_THROTTLE: DiskThrottle = DiskThrottle { operation_rate: 1, ..THROTTLE };
 
 fn set_throttle(script: &Script, number: usize, throttle: Option<DiskThrottle>) {
     script.cluster.get_machine(Node::Host(number)).disk().set_throttle(throttle);
@@ -29,11 +31,12 @@ async fn evict_session(script: &Script) {
 #[test]
 fn an_overdue_restore_leaves_a_slow_disk_whose_host_stays_unhealthy_until_it_is_fast() {
     run_script(&create_config(), &["MoveRestore"], async |script| {
-        set_throttle(script, 1, Some(THROTTLE));
+        set_throttle(script, 1, Some(BUSY_THROTTLE));
         evict_session(script).await;
         // The cache's copy of the upload is late, but no restore has waited yet.
         script.sleep(Duration::from_secs(1)).await;
         assert_eq!(get_health(script, 1), HostHealth::Healthy);
+        set_throttle(script, 1, Some(THROTTLE));
 
         // The restore is overdue because its VM's files are on that disk too.
         let (cluster, faults) = (&script.cluster, sandplane_vm_sim::Faults::default());

@@ -337,6 +337,27 @@ fn background_loads_yield_to_faults_on_a_link_of_two_connections_and_still_end()
 }
 
 #[test]
+fn faults_that_the_hosts_own_loads_slow_down_do_not_stop_those() {
+    run_fleet_test(async |fleet| {
+        let host = fleet.add_host(CpuConfig::default());
+        let raise_faults = async |count| {
+            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            let faults =
+                (0..count).map(|index| PageFault { device: Device::Disk, page: 8 * index });
+            join_all(faults.map(|fault| loader.serve_fault(fault))).await;
+        };
+        raise_faults(8).await;
+        host.load_new_vm().await;
+        fleet.limit_store(4.0);
+        let loads = host.start_loads(4).await;
+        raise_faults(32).await;
+        // Without a limit these loads take 3 s, and from its floor 32 s.
+        let time = fleet.measure_time(join_all(loads)).await;
+        assert!(time < 12 * SECOND, "{time:?}");
+    });
+}
+
+#[test]
 fn bulk_reads_back_off_under_a_request_limit_and_recover_without_it() {
     run_fleet_test(async |fleet| {
         let hosts = fleet.add_hosts(4);
