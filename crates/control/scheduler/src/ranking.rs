@@ -22,7 +22,7 @@ const MAX_EXCESS_RESTORE_COUNT: i64 = 4;
 /// What each further restore costs a host. A few outweigh all free slots and a cache, which a host has after a
 /// reboot: its sessions would otherwise all roll back there at once.
 const EXCESS_RESTORE_COST: i64 = Host::FULL_COST / 2;
-/// In the long run, one placement in this many may give up a cache to balance the load.
+/// In the long run, one placement in this many may give up a template's cache to balance the load.
 const PLACEMENTS_PER_REBALANCING: u32 = 8;
 /// Number of consecutive placements that may do so.
 const MAX_REBALANCING_BURST: u32 = 32;
@@ -32,8 +32,8 @@ const MAX_REBALANCING_BURST: u32 = 32;
 pub struct Scheduler {
     /// Selects the next sample.
     seed: u64,
-    /// Limits the placements that give up a cache to balance the load, so that hosts that join empty do
-    /// not make every resume cold. Each placement pays off 1.
+    /// Limits the placements that give up a template's cache to balance the load, so that hosts that
+    /// join empty do not make every create cold. Each placement pays off 1.
     rebalancing_debt: u32,
     turnover: Turnover,
 }
@@ -131,7 +131,8 @@ impl Scheduler {
         named_hosts.chain(any_host).collect()
     }
 
-    /// Discounts each cache. Without a budget for rebalancing, the best cache also wins against emptier hosts.
+    /// Discounts each cache. One with the session's data also wins against emptier hosts, and so does one with
+    /// the template while there is no budget for rebalancing.
     fn set_discounts(&mut self, hosts: &mut [ScoredHost]) {
         let Some(cheapest) = hosts.iter().min_by_key(|scored| scored.get_score()) else { return };
         let (penalty, lowest_cost) = (cheapest.penalty, cheapest.load_cost);
@@ -149,12 +150,16 @@ impl Scheduler {
             .filter(|scored| scored.load_cost - compute_max_discount(scored.host) < lowest_cost)
             .min_by_key(|scored| (Reverse(scored.locality), scored.load_cost));
         self.rebalancing_debt = self.rebalancing_debt.saturating_sub(1);
-        if let Some(cache) = best_cache.filter(|cache| Some(cache.get_score()) > best_score) {
+        let Some(cache) = best_cache else { return };
+        let max_discount =
+            Locality::Template.compute_discount(lowest_cost) + compute_max_discount(cache.host);
+        if cache.locality == Locality::Session {
+            cache.discount = cache.discount.max(max_discount);
+        } else if Some(cache.get_score()) > best_score {
             if self.rebalancing_debt < MAX_REBALANCING_BURST * PLACEMENTS_PER_REBALANCING {
                 self.rebalancing_debt += PLACEMENTS_PER_REBALANCING;
             } else {
-                cache.discount = Locality::Template.compute_discount(lowest_cost)
-                    + compute_max_discount(cache.host);
+                cache.discount = max_discount;
             }
         }
     }

@@ -43,13 +43,21 @@ fn pinned_host_overrides_the_last_host() {
 }
 
 #[test]
-fn overloaded_or_silent_last_host_is_avoided() {
-    let mut fixture = Fixture::with_active_session();
-    fixture.evict_completely("a");
-    fixture.commit(SessionCommand::Create(create_request("t"), None));
-    assert_eq!(get_host_name(&fixture, "t"), "a");
-    fixture.resume().unwrap();
-    assert_eq!(get_host_name(&fixture, "s"), "b");
+fn last_host_is_avoided_only_if_it_is_full_or_silent() {
+    for (other_count, expected) in [(1, "a"), (2, "b")] {
+        let mut fixture = Fixture::with_active_session();
+        fixture.evict_completely("a");
+        for index in 0..other_count {
+            let candidates = vec![Candidate { host: Some(parse_name("a")), bias: 0 }];
+            let request = NewSession { candidates, ..create_request(&format!("t{index}")) };
+            fixture.index = fixture.index.next();
+            let command = SessionCommand::Create(request, None).into();
+            fixture.state.apply(TERM, fixture.index, command).0.unwrap();
+        }
+        assert_eq!(fixture.get_host("a").vm_count(), other_count);
+        fixture.resume().unwrap();
+        assert_eq!(get_host_name(&fixture, "s"), expected);
+    }
 
     let mut fixture = create_idle_session_of_host_b();
     fixture.degrade_lease("b", LeaseState::Suspect);

@@ -54,7 +54,7 @@ fn repeated_rollback_joins_only_the_binding_that_it_produced() {
     let rollback = create_rollback(fixture.get_session().epoch().0);
     fixture.commit(rollback.clone());
     assert!(!fixture.assert_no_effect(rollback.clone()).unwrap().is_new);
-    fixture.report("b", VmEvent::Restored);
+    fixture.report("a", VmEvent::Restored);
     fixture.assert_no_effect(rollback.clone()).unwrap();
 
     fixture.commit(SessionCommand::Evict(get_session_id(), fixture.get_session().epoch()));

@@ -191,10 +191,10 @@ fn exit_needs_a_rollback_or_kills_an_unsaved_session() {
     assert_eq!(fixture.resume(), Err(Refusal::RollbackRequired(Epoch(2))));
     fixture.commit(create_rollback(2));
     fixture.assert_no_effect(create_rollback(2)).unwrap();
-    fixture.report("b", VmEvent::Restored);
+    fixture.report("a", VmEvent::Restored);
     assert_eq!(fixture.get_session().rollback_count(), 1);
 
-    fixture.report("b", VmEvent::Exited);
+    fixture.report("a", VmEvent::Exited);
     assert_eq!(
         fixture.assert_no_effect(create_rollback(2)),
         Err(Refusal::RollbackRequired(Epoch(4)))
