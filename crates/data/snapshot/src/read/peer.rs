@@ -1,9 +1,12 @@
 //! Reads from the cache of another host, which the store's read joins after a delay (R32).
+//!
+//! The peer's read then continues, so a peer that is briefly slow costs only the store's extra requests.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,7 +21,8 @@ use tokio::sync::Notify;
 use super::{RangeSource, ReadTarget};
 use crate::RestoreError;
 use crate::format::FormatError;
-use crate::io::{IoClass, PrioritySemaphore, Reservation, Signal};
+use crate::io::{IoClass, Permit, PrioritySemaphore, Reservation, Signal};
+use crate::restore::WorkingSetFetch;
 use crate::store::requests::Operation;
 
 /// The hedge delay of a read for which no VM waits. It queues behind urgent reads on both hosts.
@@ -44,21 +48,28 @@ pub trait PeerClient: Send + Sync {
     async fn read_range(&self, key: &str, range: Range<u64>, priority: u8) -> Option<Bytes>;
 }
 
+/// The working set's reads from the store, which start at its first use.
+type LazyFetch = LazyLock<WorkingSetFetch, Box<dyn FnOnce() -> WorkingSetFetch + Send>>;
+
 /// A host that may have the snapshot of one restore.
 pub struct Peer {
     client: Box<dyn PeerClient>,
-    /// Whether the latest read failed or exceeded its hedge delay. The store is then read at once.
-    is_late: AtomicBool,
-    late_signal: Notify,
+    /// For bulk reads and for urgent ones, whether one has failed or exceeded its hedge delay since the latest
+    /// reply. The store is then read at once.
+    is_late: [AtomicBool; 2],
+    /// The objects of which an urgent read has missed.
+    missed_keys: Mutex<BTreeSet<String>>,
+    /// Signals a change of `is_late`, `missed_keys` or `has_served`.
+    change_signal: Notify,
     urgent_slots: PrioritySemaphore,
-    /// Held by the one request that a late peer gets at a time.
+    /// Held by the one bulk request that a late peer gets at a time.
     probe_lock: tokio::sync::Mutex<()>,
     /// The start of the first urgent read, and the end of the latest.
     urgent_span: Mutex<Option<Range<Instant>>>,
     has_served: AtomicBool,
     has_missed_urgent_read: AtomicBool,
-    /// Set when an urgent read first turns to the store.
-    pub(crate) first_fallback: Signal,
+    /// Set until the working set is installed.
+    store_fetch: Mutex<Option<Arc<LazyFetch>>>,
 }
 
 impl Peer {
@@ -66,14 +77,15 @@ impl Peer {
     pub fn new(client: impl PeerClient + 'static) -> Self {
         Self {
             client: Box::new(client),
-            is_late: false.into(),
-            late_signal: Notify::new(),
+            is_late: Default::default(),
+            missed_keys: Mutex::default(),
+            change_signal: Notify::new(),
             urgent_slots: PrioritySemaphore::new(MAX_URGENT_RANGES * SLOTS_PER_RANGE),
             probe_lock: tokio::sync::Mutex::default(),
             urgent_span: Mutex::default(),
             has_served: false.into(),
             has_missed_urgent_read: false.into(),
-            first_fallback: Signal::default(),
+            store_fetch: Mutex::default(),
         }
     }
 
@@ -83,23 +95,50 @@ impl Peer {
             && !self.has_missed_urgent_read.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the next read of an object of `writer` will probably not need the store.
+    /// Returns whether the next urgent read of an object of `writer` will probably not need the store.
     pub(crate) fn is_expected_to_serve(&self, writer: &SnapshotOrigin) -> bool {
         writer.get_session().is_some()
-            && self.has_served.load(Ordering::Relaxed)
-            && !self.is_late.load(Ordering::Relaxed)
+            && self.has_served.load(Ordering::SeqCst)
+            && !self.is_late(true)
     }
 
-    /// Completes once [`Self::is_expected_to_serve`] is false for `writer`.
-    pub(crate) async fn wait_until_unexpected(&self, writer: &SnapshotOrigin) {
-        if self.is_expected_to_serve(writer) {
-            self.wait_until_late().await;
-        }
+    /// Completes once `is_expected` says whether the peer will probably supply `target`.
+    pub(crate) async fn wait_for_expectation(&self, target: &ReadTarget, is_expected: bool) {
+        self.wait_until(|| {
+            let is_missing = self.missed_keys.lock().contains(&target.key);
+            (self.is_expected_to_serve(&target.writer) && !is_missing) == is_expected
+        })
+        .await;
     }
 
-    async fn wait_until_late(&self) {
-        let change = self.late_signal.notified();
-        if !self.is_late.load(Ordering::SeqCst) {
+    /// Makes the first read of the working set that turns to the store call `start_fetch`.
+    pub(crate) fn set_store_fetch(
+        &self,
+        start_fetch: impl FnOnce() -> WorkingSetFetch + Send + 'static,
+    ) {
+        *self.store_fetch.lock() = Some(Arc::new(LazyLock::new(Box::new(start_fetch))));
+    }
+
+    pub(crate) fn cancel_store_fetch(&self) {
+        self.store_fetch.lock().take();
+    }
+
+    /// Returns the store's unverified bytes of `target`, if that is part of the working set's packs.
+    pub(crate) async fn fetch_from_store(&self, target: &ReadTarget) -> Option<Bytes> {
+        let fetch = self.store_fetch.lock().clone()?;
+        fetch.get_bytes(&target.key, &target.range).await
+    }
+
+    fn is_late(&self, is_urgent: bool) -> bool {
+        self.is_late[usize::from(is_urgent)].load(Ordering::SeqCst)
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
+        loop {
+            let change = self.change_signal.notified();
+            if condition() {
+                return;
+            }
             change.await;
         }
     }
@@ -118,10 +157,9 @@ impl Peer {
         }
     }
 
-    fn set_late(&self, is_late: bool) {
-        self.is_late.store(is_late, Ordering::SeqCst);
-        if is_late {
-            self.late_signal.notify_waiters();
+    fn set_late(&self, is_urgent: bool, is_late: bool) {
+        if self.is_late[usize::from(is_urgent)].swap(is_late, Ordering::SeqCst) != is_late {
+            self.change_signal.notify_waiters();
         }
     }
 
@@ -141,24 +179,31 @@ struct PeerSource<'a> {
 }
 
 impl PeerSource<'_> {
-    fn start_fallback(&self) {
-        self.fallback.set();
-        if self.operation.class.is_urgent() {
-            self.peer.first_fallback.set();
-        }
-    }
-
-    /// Awaits `step`, and starts the read from the store if that takes longer than `delay`. Returns whether
-    /// it was prompt.
-    async fn hedge_step<T>(&self, delay: Duration, step: impl Future<Output = T>) -> (T, bool) {
+    /// Awaits `step`, and starts the read from the store if that takes longer than `delay`.
+    async fn hedge_step<T>(&self, delay: Duration, step: impl Future<Output = T>) -> T {
         let mut step = pin!(step);
         if let Ok(output) = self.operation.engine.runtime.timeout(delay, &mut step).await {
-            return (output, true);
+            return output;
         }
         record_coverage("peer_read_hedged");
-        self.peer.set_late(true);
-        self.start_fallback();
-        (step.await, false)
+        self.peer.set_late(self.operation.class.is_urgent(), true);
+        self.fallback.set();
+        step.await
+    }
+
+    /// Waits for the urgent slots of `length` bytes. While the peer is late, the store's read does not wait.
+    async fn acquire_slots(&self, length: u64) -> Permit {
+        let Operation { engine, class, .. } = self.operation;
+        let range_bytes = engine.config.range_bytes.max(1).into();
+        let slot_count = (length * SLOTS_PER_RANGE).div_ceil(range_bytes);
+        let acquire = pin!(self.peer.urgent_slots.acquire(*class, slot_count));
+        match select(pin!(self.peer.wait_until(|| self.peer.is_late(true))), acquire).await {
+            Either::Left((_, acquire)) => {
+                self.fallback.set();
+                acquire.await
+            }
+            Either::Right((permit, _)) => permit,
+        }
     }
 }
 
@@ -175,26 +220,18 @@ impl RangeSource for PeerSource<'_> {
         } else if *class == IoClass::Session {
             peer.wait_until_quiet(&engine.runtime).await;
         }
-        if !class.is_urgent() && !peer.is_late.load(Ordering::Relaxed) {
-            self.operation.wait_for_disk().await;
-            bulk_reservation = Some(reserve_buffer().await);
-        }
-        let slot = match class.is_urgent() {
-            true => {
-                let range_bytes = engine.config.range_bytes.max(1).into();
-                let slot_count = (length * SLOTS_PER_RANGE).div_ceil(range_bytes);
-                let slot = pin!(peer.urgent_slots.acquire(*class, slot_count));
-                match select(pin!(peer.wait_until_late()), slot).await {
-                    Either::Left(_) => None,
-                    Either::Right((slot, _)) => Some(slot),
-                }
+        let (mut slots, mut _probe_guard) = (None, None);
+        if class.is_urgent() {
+            slots = Some(self.acquire_slots(length).await);
+        } else {
+            if !peer.is_late(false) {
+                self.operation.wait_for_disk().await;
+                bulk_reservation = Some(reserve_buffer().await);
             }
-            false => None,
-        };
-        let mut _probe_guard = None;
-        if peer.is_late.load(Ordering::Relaxed) {
-            _probe_guard = Some(peer.probe_lock.try_lock().ok()?);
-            self.start_fallback();
+            if peer.is_late(false) {
+                _probe_guard = Some(peer.probe_lock.try_lock().ok()?);
+                self.fallback.set();
+            }
         }
         let request = async {
             let reservation = match bulk_reservation {
@@ -205,15 +242,18 @@ impl RangeSource for PeerSource<'_> {
             Some((engine.runtime.timeout(REQUEST_TIMEOUT, request).await.ok()??, reservation))
         };
         let delay = if class.is_urgent() { urgent_delay } else { BULK_HEDGE_DELAY };
-        let (reply, is_prompt) = self.hedge_step(delay, request).await;
-        peer.set_late(!is_prompt || reply.is_none());
-        drop(slot);
+        let reply = self.hedge_step(delay, request).await;
+        peer.set_late(class.is_urgent(), reply.is_none());
+        drop(slots);
         if class.is_urgent() {
             peer.record_urgent_activity(engine.runtime.now());
         }
         let (data, transfer_reservation) = reply?;
         if data.len() as u64 != length {
             record_coverage("peer_read_missed");
+            if class.is_urgent() && peer.missed_keys.lock().insert(target.key.clone()) {
+                peer.change_signal.notify_waiters();
+            }
             return None;
         }
         let reservation = self.operation.reserve_decode_buffer(target).await;
@@ -227,7 +267,9 @@ impl RangeSource for PeerSource<'_> {
             return self.has_wrong_answer.store(true, Ordering::Relaxed);
         }
         record_coverage("peer_read_valid");
-        self.peer.has_served.store(true, Ordering::Relaxed);
+        if !self.peer.has_served.swap(true, Ordering::SeqCst) {
+            self.peer.change_signal.notify_waiters();
+        }
         self.operation.engine.stats.lock().peer_bytes += data.len() as u64;
         if let Some(cache) = self.operation.cache {
             cache.write_range(&target.key, target.range.start, data);
@@ -254,7 +296,7 @@ impl Operation<'_> {
             if let Some(output) = self.read_copy(&source, target, &decode).await {
                 return output;
             }
-            source.start_fallback();
+            source.fallback.set();
             future::pending().await
         };
         let store_read = async {
@@ -268,6 +310,12 @@ impl Operation<'_> {
                     "wrong bytes",
                 ));
             }
+            if self.class == IoClass::WorkingSet
+                && let Some(data) = peer.fetch_from_store(target).await
+                && let Some(output) = self.read_local_copy(target, Some(data), &decode).await
+            {
+                return Ok(output);
+            }
             self.read_from_store(target, decode.clone()).await
         };
         match select(pin!(peer_read), pin!(store_read)).await {
@@ -276,6 +324,10 @@ impl Operation<'_> {
                 self.engine.stats.lock().peer_misses += 1;
                 if self.class.is_urgent() {
                     peer.record_urgent_miss();
+                    // A silent peer must not delay the background load either.
+                    if peer.is_late(true) {
+                        peer.set_late(false, true);
+                    }
                 }
                 result
             }

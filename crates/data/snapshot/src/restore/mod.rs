@@ -30,7 +30,7 @@ pub use self::loader::{LoadScope, PageLoader};
 pub use self::source::PageSource;
 pub(crate) use self::template_admission::TemplateTable;
 pub(crate) use self::tiers::select_predicted_packs;
-use self::working_set::WorkingSetFetch;
+pub(crate) use self::working_set::WorkingSetFetch;
 use crate::format::address::split_page_sets;
 use crate::format::manifest::Manifest;
 use crate::format::vm_origin::{decode_vm_origin, encode_vm_origin};
@@ -45,8 +45,8 @@ pub struct OpenSnapshot {
     manifest: Manifest,
     manifest_copy: Option<Bytes>,
     source: PageSource,
-    /// `None` if the peer has supplied the manifest.
-    fetch: Option<WorkingSetFetch>,
+    /// Empty with a peer, which starts its own.
+    fetch: WorkingSetFetch,
     peer: Option<Arc<Peer>>,
     lineage: Option<SessionLineage>,
 }
@@ -76,7 +76,7 @@ impl SnapshotEngine {
     }
 
     /// Like [`Self::open_snapshot`], but the restore reads from `peer` what that has. The working set then
-    /// follows the manifest, unless the store is asked for the manifest.
+    /// follows the manifest, and is requested from the store once any of its reads turns there.
     pub async fn open_snapshot_with_peer(
         &self,
         snapshot: &SnapshotRef,
@@ -86,20 +86,15 @@ impl SnapshotEngine {
         let _gauge = GaugeGuard::new(&self.shared.stats, |stats| &mut stats.restores_in_flight);
         let operation =
             Operation::for_class(&self.shared, IoClass::WorkingSet).with_peer(peer.clone());
-        let mut fetch = None;
-        let read_manifest = async {
-            let start_fetch = async {
-                if let Some(peer) = &peer {
-                    peer.first_fallback.wait_until_set().await;
-                    peer.record_urgent_miss();
-                }
-                fetch = Some(WorkingSetFetch::start(&self.shared, snapshot));
-                future::pending().await
-            };
-            let read = operation.read_source_manifest(snapshot, None);
-            future::select(pin!(start_fetch), pin!(read)).await.factor_first().0
-        };
-        let manifest = Box::pin(read_manifest);
+        let mut fetch = WorkingSetFetch::default();
+        match &peer {
+            Some(peer) => {
+                let (shared, snapshot) = (self.shared.clone(), snapshot.clone());
+                peer.set_store_fetch(move || WorkingSetFetch::start(&shared, &snapshot));
+            }
+            None => fetch = WorkingSetFetch::start(&self.shared, snapshot),
+        }
+        let manifest = Box::pin(operation.read_source_manifest(snapshot, None));
         let template = pin!(operation.read_template(expected_template, None));
         let (manifest, manifest_copy) = match future::select(manifest, template).await {
             Either::Left((manifest, template)) => {

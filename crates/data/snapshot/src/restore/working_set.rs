@@ -1,11 +1,10 @@
 //! Loading the working set. The reads of its packs are sent before the manifest says what they contain.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{Either, Shared as SharedFuture, join_all, select, try_join_all};
+use futures::future::{Shared as SharedFuture, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::Task;
@@ -34,7 +33,7 @@ struct RangeFetch {
 
 /// Requests in flight or answered. Dropping it cancels them and frees their buffers.
 #[derive(Default)]
-pub(super) struct WorkingSetFetch {
+pub(crate) struct WorkingSetFetch {
     /// The ranges of one pack are consecutive and ascending.
     ranges: Vec<RangeFetch>,
     /// Holds the buffers' reservation until the VM has had [`INSTALL_TIMEOUT`] to accept them.
@@ -104,7 +103,7 @@ impl WorkingSetFetch {
     }
 
     /// Returns the unverified bytes of `range` of the object `key`, if they were all fetched.
-    pub(super) async fn get_bytes(&self, key: &str, range: &Range<u64>) -> Option<Bytes> {
+    pub(crate) async fn get_bytes(&self, key: &str, range: &Range<u64>) -> Option<Bytes> {
         let mut parts = Vec::new();
         let mut offset = range.start;
         for fetch in self.ranges.iter().filter(|fetch| fetch.key == key) {
@@ -141,34 +140,13 @@ impl PageLoader {
         packs
     }
 
-    /// Installs `packs`, the result of [`Self::claim_working_set`]. Without a `fetch` they come from the
-    /// peer, until one of its reads turns to the store.
+    /// Installs `packs`, the result of [`Self::claim_working_set`].
     pub(super) async fn load_working_set(
         self: &Arc<Self>,
-        mut packs: Vec<PackPages>,
-        fetch: Option<WorkingSetFetch>,
-    ) -> Result<(), RestoreError> {
-        if let Some(peer) = self.peer.as_ref().filter(|_| fetch.is_none()) {
-            let load = pin!(self.install_working_set_packs(packs.clone(), Arc::default()));
-            if let Either::Right((result, _)) =
-                select(pin!(peer.first_fallback.wait_until_set()), load).await
-            {
-                return result;
-            }
-            peer.record_urgent_miss();
-            let missing_pages = self.missing_pages.lock();
-            packs = packs.iter().filter_map(|pack| pack.select_pages(&missing_pages)).collect();
-        }
-        let fetch =
-            fetch.unwrap_or_else(|| WorkingSetFetch::start(&self.engine, &self.source.snapshot));
-        self.install_working_set_packs(packs, fetch.into()).await
-    }
-
-    async fn install_working_set_packs(
-        self: &Arc<Self>,
         packs: Vec<PackPages>,
-        fetch: Arc<WorkingSetFetch>,
+        fetch: WorkingSetFetch,
     ) -> Result<(), RestoreError> {
+        let fetch = Arc::new(fetch);
         let batch_size = (self.engine.config.urgent_batch_bytes / self.geometry.page_bytes).max(1);
         let split_pack = |pack: PackPages| {
             split_batches(pack.pages.clone(), batch_size)
@@ -192,6 +170,7 @@ impl PageLoader {
             true => drop(try_join_all((0..task_count).map(start_task)).await?),
             false => self.install_batches(&batches, &fetch, max_requests).await?,
         }
+        self.peer.iter().for_each(|peer| peer.cancel_store_fetch());
         self.working_set_end.set();
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{maybe_done, select, try_join};
 use parking_lot::Mutex;
 use sandplane_runtime::CpuWork;
@@ -13,7 +14,7 @@ use super::requests::Operation;
 use crate::RestoreError;
 use crate::format::pack::{FrameRead, Pack, decode_index};
 use crate::format::{FormatError, Hash, ensure};
-use crate::io::Reservation;
+use crate::io::{IoClass, Reservation};
 use crate::read::ReadTarget;
 
 /// The hash of every page of a pack, in address order.
@@ -130,7 +131,7 @@ impl Operation<'_> {
             let mut load = pin!(maybe_done(self.load_page_hashes(source, None)));
             if let Some(peer) = self.peer.as_ref().filter(|_| needs_fetch) {
                 // A second round trip to a peer costs less than one to the store.
-                select(pin!(peer.wait_until_unexpected(&target.writer)), load.as_mut()).await;
+                select(pin!(peer.wait_for_expectation(&target, false)), load.as_mut()).await;
                 needs_fetch = load.as_mut().output_mut().is_none();
             }
             let load = async {
@@ -138,12 +139,13 @@ impl Operation<'_> {
                 load.take_output().expect("the load has completed")
             };
             // A VM that waits for the range does not wait for a second round trip.
-            let fetch =
-                async { Ok(if needs_fetch { self.fetch_range(&target).await } else { None }) };
+            let fetch = async {
+                Ok(if needs_fetch { self.fetch_range_unless_served(&target).await } else { None })
+            };
             let (loaded_hashes, fetched) = try_join(load, fetch).await?;
             hashes = Some(loaded_hashes);
             if let Some((data, reservation)) = fetched {
-                (fetched_data, _reservation) = (Some(data), Some(reservation));
+                (fetched_data, _reservation) = (Some(data), reservation);
             }
         }
         self.read_fetched(target, fetched_data, create_page_decoder(source, read, hashes)).await
@@ -151,14 +153,36 @@ impl Operation<'_> {
 
     /// Requests the unverified bytes of `target` once. They are charged to the budget of compressed
     /// working sets, because the index needs that of the operation's class meanwhile.
-    async fn fetch_range(&self, target: &ReadTarget) -> Option<(Bytes, Reservation)> {
+    async fn fetch_range(&self, target: &ReadTarget) -> Option<(Bytes, Option<Reservation>)> {
         let length = target.range.end - target.range.start;
         let reservation = self.engine.io.working_set_budget.reserve(self.class, length).await;
         let data = self.get_range(&target.key, target.range.clone()).await.ok()?;
-        if let Some(peer) = self.peer.as_ref().filter(|_| target.writer.get_session().is_some()) {
+        Some((data, Some(reservation)))
+    }
+
+    /// Like [`Self::fetch_range`], but returns `None` once a peer is expected to supply `target` after all.
+    async fn fetch_range_unless_served(
+        &self,
+        target: &ReadTarget,
+    ) -> Option<(Bytes, Option<Reservation>)> {
+        let Some(peer) = self.peer.as_ref().filter(|_| target.writer.get_session().is_some())
+        else {
+            return self.fetch_range(target).await;
+        };
+        let fetch = async {
+            let fetched = match self.class == IoClass::WorkingSet {
+                true => peer.fetch_from_store(target).await,
+                false => None,
+            };
+            let output = match fetched {
+                Some(data) => (data, None),
+                None => self.fetch_range(target).await?,
+            };
             peer.record_urgent_miss();
-        }
-        Some((data, reservation))
+            Some(output)
+        };
+        let expectation = peer.wait_for_expectation(target, true).map(|()| None);
+        select(Box::pin(fetch), pin!(expectation)).await.factor_first().0
     }
 
     fn create_index_target(&self, source: &PackPages) -> ReadTarget {

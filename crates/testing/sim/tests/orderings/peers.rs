@@ -75,6 +75,25 @@ fn peer_that_falls_silent_at_any_request_costs_one_hedge_delay() {
 }
 
 #[test]
+fn peer_that_is_late_at_any_request_still_serves_if_it_answers_before_the_store() {
+    let config = create_slow_store_config();
+    let delay = config.engine.peer_hedge_delay.unwrap() * 3 / 2;
+    for late_index in 0..3 {
+        run_script(&config, &[], async |script| {
+            evict_session(script).await;
+            let mut request_indexes = 0..;
+            script.cluster.world().network().set_filter(move |message| {
+                let is_request = message.path == PEER_READ_PATH && !message.is_response;
+                (is_request && request_indexes.next() == Some(late_index))
+                    .then_some(MessageAction::Delay(delay))
+            });
+            let (elapsed, is_peer_restored) = resume_on_second_host(script, false).await;
+            assert!(is_peer_restored && elapsed < STORE_LATENCY, "{late_index}: {elapsed:?}");
+        });
+    }
+}
+
+#[test]
 fn peer_without_its_cache_costs_no_hedge_delay() {
     run_script(&create_slow_store_config(), &[], async |script| {
         evict_session(script).await;
