@@ -102,6 +102,10 @@ pub enum VmEvent {
         /// Whether the VM is in use or has unsaved requests, so that it should migrate.
         #[tag(1)]
         is_busy: bool,
+        /// Whether the host's recent uploads were recorded within seconds, so that evictions free slots
+        /// quickly. It is `false` before [`RulesVersion::Version6`](crate::RulesVersion::Version6).
+        #[tag(2)]
+        has_fast_uploads: bool,
     },
     /// The migration to this destination VM has passed its deadline, or its source has exited.
     #[tag(51)]
@@ -249,4 +253,11 @@ pub enum SnapshotPurpose {
     /// A checkpoint of a migration's source, whose record restarts the migration. It needs
     /// [`RulesVersion::Version6`](crate::RulesVersion::Version6).
     MigrationBase,
+}
+
+impl VmEvent {
+    /// Returns whether it is [`Self::Departing`].
+    pub fn is_departing(&self) -> bool {
+        matches!(self, Self::Departing { .. })
+    }
 }

@@ -226,6 +226,10 @@ impl Host {
                     false,
                 )
             });
+            let was_migrating = slot.machine.lock().get_migration_destination().is_some();
+            if was_migrating && assignment.get_migration_destination().is_none() {
+                self.link.repeat_departures();
+            }
             slot.machine.lock().assign(assignment, now);
             *slot.assigned_index.lock() = update.index;
             slot.task_signal.notify_one();

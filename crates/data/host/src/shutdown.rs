@@ -9,6 +9,8 @@ use sandplane_vm::VmDriver;
 use crate::host::{Host, HostState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A host without VMs has nothing to lose, so it waits only this long for the commit of its announcement.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Drains the host. A VM leaves `vms` once its snapshot and its destruction are committed.
 pub(crate) async fn evict_all_vms(
@@ -26,7 +28,11 @@ pub(crate) async fn evict_all_vms(
         runtime.sleep(POLL_INTERVAL).await;
     };
     host.link.announce_shutdown();
-    while has_unsaved_vms(&host.state.lock()) {
+    // Until the announcement is committed, the host can be assigned another VM.
+    let deadline = runtime.now() + ANNOUNCEMENT_TIMEOUT;
+    while (!host.link.is_inventory_committed() && runtime.now() < deadline)
+        || has_unsaved_vms(&host.state.lock())
+    {
         runtime.sleep(POLL_INTERVAL).await;
     }
 }

@@ -125,7 +125,7 @@ async fn answer_heartbeat(
 async fn commit_reports(
     node: &Node,
     sender: &HostIdentity,
-    reports: Vec<VmReport>,
+    mut reports: Vec<VmReport>,
 ) -> Result<(), RequestFailure> {
     match node.read(ClusterState::recovery_phase) {
         // The host takes the commit to mean that its VMs are decided, which ends the recovery.
@@ -134,6 +134,12 @@ async fn commit_reports(
         }
         // Hosts repeat their reports, which would fill the log while none can be applied.
         Some(_) => return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering).into()),
+        None if reports.iter().any(|report| report.event.is_departing()) => {
+            Box::pin(remove_waiting_departures(node, sender, &mut reports)).await?;
+            if reports.is_empty() {
+                return Ok(());
+            }
+        }
         None => {}
     }
     let (host, incarnation) = (sender.host.clone(), sender.incarnation);
@@ -150,6 +156,24 @@ async fn commit_reports(
         }),
     )
     .await
+}
+
+/// Removes the reports of the VMs that keep waiting for their turn in a drain.
+async fn remove_waiting_departures(
+    node: &Node,
+    sender: &HostIdentity,
+    reports: &mut Vec<VmReport>,
+) -> Result<(), RequestFailure> {
+    // Without a commit, only this shows the host that the replica has a quorum.
+    let state = match reports.iter().all(|report| report.event.is_departing()) {
+        true => node.read_linearizable(Clone::clone).await?,
+        false => node.read(Clone::clone),
+    };
+    if find_sender(&state, sender).is_ok() {
+        let demands = state.remove_waiting_departures(&sender.host, reports);
+        node.capacity_queue.drain_demands.set_demands(&sender.host, demands);
+    }
+    Ok(())
 }
 
 async fn commit_for_host(

@@ -22,7 +22,7 @@ use super::{
     catalog, cell, recovery, store, tenant,
 };
 use crate::legacy::placement::RebalancingBudget;
-use crate::{ClusterId, HostId, Intent, LogIndex, SessionId, TemplateName, Usage, legacy};
+use crate::{ClusterId, HostId, LogIndex, SessionId, TemplateName, Usage, legacy};
 
 /// The first value of the state. Format versions 2 to 4 have one of 0 to 3 there.
 const FORMAT_VERSION: u32 = 5;
@@ -113,6 +113,7 @@ impl ClusterState {
             tenant,
             cell,
             usage: _,
+            drain_destinations: _,
             host_ring: _,
             template_hosts: _,
             sessions: _,
@@ -213,11 +214,19 @@ impl ClusterState {
                         format!("host {id} has VM {vm}, which session {session_id} lacks")
                     })?;
                 host.change_order.insert((index, assignment.session.clone(), vm));
-                host.restore_count += u64::from(assignment.intent == Intent::Restore);
+                host.counts.add_assignment(&assignment);
                 host.assignments
                     .insert((assignment.session.clone(), vm), (index, Arc::new(assignment)));
             }
             self.host_ring.insert(&id);
+            // A damaged backup is decoded before it is checked.
+            if host.is_usage_computable() {
+                self.drain_destinations.update(
+                    &id,
+                    None,
+                    host.get_availability().load_beyond_reserve,
+                );
+            }
             self.hosts.insert(id, Arc::new(host));
         }
         Ok(())

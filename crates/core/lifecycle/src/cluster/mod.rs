@@ -93,6 +93,8 @@ pub struct ClusterState {
     available_hosts: AvailableHosts,
     /// The other hosts that accept VMs.
     unhealthy_hosts: AvailableHosts,
+    /// The `available_hosts` that have not entered their reserve for resumes.
+    drain_destinations: AvailableHosts,
     /// Every host.
     host_ring: HostRing,
     template_hosts: TemplateHosts,

@@ -242,7 +242,8 @@ impl VmMachine {
                 || host.now < self.last_activity + BUSY_PERIOD
                 || self.checkpoints.has_unsaved_requests;
             let is_busy = is_busy && self.process != Process::Exited;
-            return assignment.is_departure_requested.then_some(VmEvent::Departing { is_busy });
+            let event = VmEvent::Departing { is_busy, has_fast_uploads: false };
+            return assignment.is_departure_requested.then_some(event);
         };
         let is_stalled = self.process == Process::Exited
             || self.get_migration_deadline().is_some_and(|deadline| deadline <= host.now);

@@ -47,6 +47,13 @@ impl Fixture {
     }
 
     pub(crate) fn with_rules(version: RulesVersion) -> Self {
+        let mut fixture = Self::without_hosts(version);
+        fixture.register_host("a");
+        fixture.register_host("b");
+        fixture
+    }
+
+    pub(crate) fn without_hosts(version: RulesVersion) -> Self {
         let mut fixture = Self {
             state: ClusterState::default(),
             index: LogIndex(0),
@@ -57,8 +64,6 @@ impl Fixture {
             .apply(TERM, fixture.index, Command::UpgradeRules(version))
             .0
             .expect("the switch is accepted");
-        fixture.register_host("a");
-        fixture.register_host("b");
         fixture
     }
 

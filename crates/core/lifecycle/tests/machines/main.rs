@@ -3,6 +3,7 @@
 mod bad_input;
 mod catalog;
 mod checkpoints;
+mod departures;
 mod encoding;
 mod every_command;
 mod expiry;

@@ -9,3 +9,4 @@ pub(crate) mod log_position;
 pub(crate) mod registration;
 pub(crate) mod report_schedule;
 pub(crate) mod reporter;
+mod upload_speed;

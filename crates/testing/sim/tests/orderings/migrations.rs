@@ -262,7 +262,7 @@ fn source_with_a_copy_of_the_bucket_hands_no_vm_over() {
 
 #[test]
 fn drain_migrates_a_busy_vm_without_saving_it() {
-    run_script(&create_migrating_config(), &["Departing { is_busy: true }"], async |script| {
+    run_script(&create_migrating_config(), &["Departing { is_busy: true"], async |script| {
         script.cluster.set_draining(1, true).await;
         script.wait_for_drain().await;
         let session = script.get_session().await;
@@ -274,7 +274,7 @@ fn drain_migrates_a_busy_vm_without_saving_it() {
 #[test]
 fn drain_leaves_slots_to_resumes_and_evicts_two_busy_vms_at_a_time() {
     let config = ClusterConfig { migrates_vms: true, ..create_tight_config(2, 8) };
-    run_script(&config, &["Departing { is_busy: true }"], async |script| {
+    run_script(&config, &["Departing { is_busy: true"], async |script| {
         for number in 1..12 {
             script.create_other_session(&format!("a{number}")).await;
         }
@@ -293,10 +293,40 @@ fn drain_leaves_slots_to_resumes_and_evicts_two_busy_vms_at_a_time() {
 }
 
 #[test]
+fn drain_with_fast_uploads_evicts_unused_vms_to_migrate_the_busy_ones() {
+    let config = ClusterConfig { migrates_vms: true, ..create_tight_config(2, 16) };
+    run_script(&config, &["has_fast_uploads: true", "EvictEarly"], async |script| {
+        for number in 1..26 {
+            script.create_other_session(&format!("a{number}")).await;
+        }
+        let (cluster, source) = (&script.cluster, script.cluster.get_host_id(1));
+        let sessions = cluster.read_committed_state(|state| {
+            Vec::from_iter(state.list_sessions(None, Some(&source), None))
+        });
+        assert_eq!(sessions.len(), 13);
+        script.sleep(config.pressure_idle_time).await;
+        for session in &sessions {
+            script.client.checkpoint_session(session.id(), session.epoch()).await.unwrap();
+        }
+        let start = cluster.world().now();
+        cluster.set_draining(1, true).await;
+        script.wait_for_drain().await;
+        assert!(cluster.world().now() - start < Duration::from_secs(5));
+        let migrated_count = cluster.read_committed_state(|state| {
+            let records = sessions.iter().filter_map(|it| state.get_session(it.id()).zip(Some(it)));
+            records.filter(|(record, previous)| record.has_migrated_from(previous.epoch())).count()
+        });
+        // Without the early evictions, host 2 has room for two.
+        assert!(migrated_count >= 9, "{migrated_count}");
+        assert!(cluster.get_vms(2).get_vms().len() < 16);
+    });
+}
+
+#[test]
 fn drain_evicts_an_idle_vm() {
     let mut config = create_migrating_config();
     config.timeouts.idle_timeout = Duration::from_secs(300);
-    run_script(&config, &["Departing { is_busy: false }"], async |script| {
+    run_script(&config, &["Departing { is_busy: false"], async |script| {
         script.save_checkpoint().await;
         script.sleep(Duration::from_secs(31)).await;
         script.cluster.set_draining(1, true).await;

@@ -3,6 +3,7 @@
 //! Each replica does this for its own requests. They see each other's evictions in the state, and
 //! prefer the same VMs. See `journal/capacity-pressure.md`.
 
+mod drains;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use sandplane_protocol::node::ListIdleVms;
 use sandplane_testpoint::record_coverage;
 use tokio::sync::Notify;
 
+use self::drains::{DrainDemands, make_room_for_drains};
 use self::plan::{CapacityPlan, Victim};
 use crate::handle::ClusterHandle;
 use crate::hosts::get_identity;
@@ -68,6 +70,7 @@ pub(crate) struct CapacityQueue {
     ticket_count: AtomicU64,
     admission_signal: Notify,
     eviction_signal: Notify,
+    pub(crate) drain_demands: DrainDemands,
 }
 
 impl CapacityQueue {
@@ -94,7 +97,11 @@ impl CapacityQueue {
 
 /// Serves `queue`. It never returns.
 pub(crate) async fn relieve_pressure(cluster: &ClusterHandle, queue: &CapacityQueue) {
-    futures::join!(admit_requests(cluster, queue), evict_unused_vms(cluster, queue));
+    futures::join!(
+        admit_requests(cluster, queue),
+        evict_unused_vms(cluster, queue),
+        make_room_for_drains(cluster, &queue.drain_demands)
+    );
 }
 
 async fn admit_requests(cluster: &ClusterHandle, queue: &CapacityQueue) {
@@ -165,27 +172,38 @@ async fn run_eviction_round(
     if unmet.is_empty() {
         return false;
     }
-    let min_idle_time = cluster.config.pressure_idle_time;
-    let mut victims = Vec::new();
-    if !min_idle_time.is_zero() {
-        let is_useful = |host: &Host| unmet.iter().any(|demand| demand.accepts_host(host));
-        let candidates = list_idle_vms(cluster, &state, is_useful).await;
-        victims = plan.choose_victims(unmet.into_iter(), candidates);
-    }
-    if victims.is_empty() {
+    let has_victims = evict_victims(cluster, &state, plan, unmet).await;
+    if !has_victims {
         // An overdue eviction is still worth waiting for.
         let mut plan = CapacityPlan::new(&state, |host| host.predict_free_capacity(LogIndex(0)));
         for (ticket, _) in requests().filter(|(_, demand)| !plan.reserve_vm(demand)) {
             queue.entries.lock().remove(ticket);
         }
+    }
+    has_victims
+}
+
+/// Evicts the unused VMs that make room for `demands` in `plan`, and returns whether it has found any.
+async fn evict_victims(
+    cluster: &ClusterHandle,
+    state: &ClusterState,
+    mut plan: CapacityPlan<'_>,
+    demands: Vec<&VmDemand>,
+) -> bool {
+    let min_idle_time = cluster.config.pressure_idle_time;
+    if min_idle_time.is_zero() {
         return false;
     }
+    let is_useful = |host: &Host| demands.iter().any(|demand| demand.accepts_host(host));
+    let candidates = list_idle_vms(cluster, state, is_useful).await;
+    let victims = plan.choose_victims(demands.into_iter(), candidates);
+    let has_victims = !victims.is_empty();
     join_all(victims.into_iter().map(|Victim { session, .. }| {
         let (session, epoch) = (session.id().clone(), session.epoch());
         cluster.propose(PlacementCommand::EvictEarly { session, epoch, min_idle_time })
     }))
     .await;
-    true
+    has_victims
 }
 
 /// Asks a sample of the healthy hosts that pass `filter` for their unused VMs.

@@ -36,6 +36,8 @@ impl Victim {
 /// The capacity of each host that accepts VMs, less what is reserved.
 pub(super) struct CapacityPlan<'a> {
     hosts: BTreeMap<HostId, (&'a Host, FreeCapacity)>,
+    /// The latest demand that found no room, and after which nothing was released.
+    unmet_demand: Option<VmDemand>,
 }
 
 impl<'a> CapacityPlan<'a> {
@@ -46,15 +48,23 @@ impl<'a> CapacityPlan<'a> {
         let hosts = state
             .hosts()
             .filter_map(|host| Some((host.id().clone(), (host, compute_capacity(host)?))));
-        Self { hosts: hosts.collect() }
+        Self { hosts: hosts.collect(), unmet_demand: None }
     }
 
     /// Reserves capacity for `demand`, and returns whether a host has it.
     pub(super) fn reserve_vm(&mut self, demand: &VmDemand) -> bool {
-        self.hosts.values_mut().any(|(host, free)| {
+        // On a full fleet, each demand would otherwise examine all hosts.
+        if self.unmet_demand.as_ref().is_some_and(|unmet| unmet.needs_same_capacity(demand)) {
+            return false;
+        }
+        let is_reserved = self.hosts.values_mut().any(|(host, free)| {
             let rest = free.reserve_vm(demand.get_size()).filter(|_| demand.accepts_host(host));
             rest.map(|rest| *free = rest).is_some()
-        })
+        });
+        if !is_reserved {
+            self.unmet_demand = Some(demand.clone());
+        }
+        is_reserved
     }
 
     /// Returns the `candidates` that make room for `demands`. A VM is chosen only if a demand then fits
@@ -70,6 +80,7 @@ impl<'a> CapacityPlan<'a> {
             // The eviction of a large VM can make room for several.
             if !self.reserve_vm(demand) {
                 let indexes = self.free_first_host(demand, &candidates).unwrap_or_default();
+                self.unmet_demand.take_if(|_| !indexes.is_empty());
                 victims.extend(indexes.into_iter().rev().map(|index| candidates.remove(index)));
             }
         }

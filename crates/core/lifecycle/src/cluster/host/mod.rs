@@ -1,6 +1,7 @@
 //! The record of one host.
 
 pub(crate) mod command;
+pub(crate) mod counts;
 pub(crate) mod inventory;
 pub(crate) mod limits;
 pub(crate) mod transitions;
@@ -15,11 +16,12 @@ use sandplane_encoding::Numbered;
 use sandplane_testpoint::is_bug_planted;
 use serde::{Deserialize, Serialize};
 
+use self::counts::AssignmentCounts;
 use super::placement::{self, HostLoad};
 use super::{CallId, VmInventory, recovery};
 use crate::{
     Assignment, AssignmentUpdate, Capacity, Generation, HostFaults, HostHealth, HostId, HostState,
-    Incarnation, Intent, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize, Zone,
+    Incarnation, LogIndex, Refusal, SessionId, VmId, VmPlatform, VmSize, Zone,
 };
 
 /// How long a lease has been silent, in ascending order.
@@ -99,9 +101,8 @@ pub struct Host {
     pub(crate) lease_index: LogIndex,
     #[tag(13, required)]
     pub(crate) used: VmSize,
-    /// Number of `assignments` with [`Intent::Restore`].
     #[tag(skip)]
-    pub(crate) restore_count: u64,
+    pub(crate) counts: AssignmentCounts,
     #[tag(14)]
     pub(crate) faults: HostFaults,
     #[tag(15)]
@@ -387,6 +388,17 @@ impl Host {
         (vm_count + u64::from(inventory.unassigned_count), used)
     }
 
+    /// Returns whether it has a current lease, and `used` covers its assignments.
+    pub(crate) fn is_usage_computable(&self) -> bool {
+        let covers = |get_bytes: fn(VmSize) -> u64| {
+            let mut sizes = self.assignments.values().map(|(_, it)| get_bytes(it.size));
+            sizes.try_fold(get_bytes(self.used), u64::checked_sub).is_some()
+        };
+        self.get_lease(self.incarnation).is_some()
+            && covers(|size| size.memory_bytes)
+            && covers(|size| size.disk_bytes)
+    }
+
     /// Returns what it has in use and free, or `None` if it accepts no VM.
     pub(crate) fn compute_load(&self) -> Option<HostLoad> {
         self.has_capacity_for(VmSize { memory_bytes: 1, disk_bytes: 1 }).then(|| {
@@ -407,7 +419,7 @@ impl Host {
         }
         self.used.memory_bytes += assignment.size.memory_bytes;
         self.used.disk_bytes += assignment.size.disk_bytes;
-        self.restore_count += u64::from(assignment.intent == Intent::Restore);
+        self.counts.add_assignment(&assignment);
         // The size can change: a failed create may be repeated with another.
         if let Some(previous) = self.assignments.insert(key, (index, Arc::new(assignment))) {
             self.release_assignment(previous);
@@ -427,7 +439,7 @@ impl Host {
         self.change_order.remove(&(index, assignment.session.clone(), assignment.vm));
         self.used.memory_bytes -= assignment.size.memory_bytes;
         self.used.disk_bytes -= assignment.size.disk_bytes;
-        self.restore_count -= u64::from(assignment.intent == Intent::Restore);
+        self.counts.remove_assignment(&assignment);
     }
 
     pub(crate) fn remove_unused_leases(&mut self) {

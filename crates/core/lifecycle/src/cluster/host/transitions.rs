@@ -82,7 +82,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         host.leases.extend(&previous.leases);
-        host.restore_count = previous.restore_count;
+        host.counts = previous.counts;
         self.inherit_faults(&mut host, previous);
         host.upgraded_incarnation = previous.upgraded_incarnation;
         host.drain_claim = previous.drain_claim;

@@ -4,9 +4,9 @@
 //! step, and a burst of resumes neither overfills a host nor queues on one.
 
 use sandplane_encoding::Numbered;
-use sandplane_testpoint::is_bug_planted;
+use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::index::HostLoad;
+use super::index::{AvailableHosts, HostLoad};
 use crate::{
     ClusterState, Command, Host, HostCommand, HostId, Session, SessionCommand, SessionState,
     VmEvent,
@@ -31,7 +31,7 @@ impl Host {
 
     /// Returns the cost of its slots in use and its restores in flight.
     pub fn compute_load_cost(&self) -> i64 {
-        self.compute_slot_cost() + self.restore_count as i64 * Self::RESTORE_COST
+        self.compute_slot_cost() + self.counts.restore_count as i64 * Self::RESTORE_COST
     }
 
     /// Returns the cost of its slots in use, if it accepts a VM.
@@ -97,7 +97,7 @@ impl ClusterState {
                     {
                         session.record_attempt(failure.kind.into());
                         candidates.insert(report.session.clone(), rank_hosts(&session));
-                    } else if report.event == (VmEvent::Departing { is_busy: true })
+                    } else if matches!(report.event, VmEvent::Departing { is_busy: true, .. })
                         && let Some(session) = self.get_session(&report.session)
                     {
                         candidates.insert(report.session.clone(), rank_hosts(&session));
@@ -116,9 +116,24 @@ impl ClusterState {
         is_healthy: bool,
         filter: impl Fn(&Host) -> bool,
     ) -> Option<&Host> {
-        let find_eligible =
-            |id| self.get_host(id).filter(|host| host.can_start(session) && filter(host));
         let hosts = self.get_available_hosts(is_healthy);
+        let other_hosts = hosts.list_most_free(session.spec.size.memory_bytes);
+        self.find_least_loaded_or_first(session, hosts, other_hosts, filter)
+    }
+
+    /// Returns the cheapest eligible one of the least loaded `hosts`, or else the first eligible one of
+    /// `other_hosts`. A host is eligible if it can start `session` and passes `filter`.
+    pub(crate) fn find_least_loaded_or_first<'a>(
+        &'a self,
+        session: &Session,
+        hosts: &'a AvailableHosts,
+        mut other_hosts: impl Iterator<Item = &'a HostId>,
+        filter: impl Fn(&Host) -> bool,
+    ) -> Option<&'a Host> {
+        let find_eligible = |id| {
+            record_coverage("placement_host_examined");
+            self.get_host(id).filter(|host| host.can_start(session) && filter(host))
+        };
         let mut cheapest: Option<(i64, &Host)> = None;
         for (slot_share, id) in hosts.list_least_loaded() {
             if cheapest.is_some_and(|(cost, _)| cost <= *slot_share as i64) {
@@ -127,9 +142,7 @@ impl ClusterState {
             let candidate = find_eligible(id).map(|host| (host.compute_load_cost(), host));
             cheapest = cheapest.into_iter().chain(candidate).min_by_key(|(cost, _)| *cost);
         }
-        cheapest.map(|(_, host)| host).or_else(|| {
-            hosts.list_most_free(session.spec.size.memory_bytes).find_map(find_eligible)
-        })
+        cheapest.map(|(_, host)| host).or_else(|| other_hosts.find_map(find_eligible))
     }
 
     /// Returns the least loaded healthy host on which `session` has no attempt.

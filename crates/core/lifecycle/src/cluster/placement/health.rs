@@ -10,19 +10,27 @@ use super::{AttemptOutcome, MAX_PLACEMENT_COUNT};
 use crate::cluster::transaction::Transaction;
 use crate::{
     ClusterState, Host, HostFaults, HostHealth, HostId, Incarnation, LeaseId, LeaseState, Refusal,
-    RestoreFailureKind, Session, VmEvent,
+    RestoreFailureKind, Session, VmEvent, VmSize,
 };
+
+/// A host that has no room for a VM of this size has none for any other.
+const MIN_VM_SIZE: VmSize = VmSize { memory_bytes: 1, disk_bytes: 1 };
 
 /// What the indexes of available hosts hold of one host.
 #[derive(Clone, Copy)]
 pub(crate) struct Availability {
     is_healthy: bool,
     load: Option<HostLoad>,
+    /// The `load` of a healthy host that has not entered its reserve for resumes.
+    pub(crate) load_beyond_reserve: Option<HostLoad>,
 }
 
 impl Host {
     pub(crate) fn get_availability(&self) -> Availability {
-        Availability { is_healthy: self.faults.is_empty(), load: self.compute_load() }
+        let (is_healthy, load) = (self.faults.is_empty(), self.compute_load());
+        let load_beyond_reserve =
+            load.filter(|_| is_healthy && self.has_capacity_beyond_reserve(MIN_VM_SIZE, false));
+        Availability { is_healthy, load, load_beyond_reserve }
     }
 }
 
@@ -51,6 +59,8 @@ impl ClusterState {
         if old.is_none() {
             self.host_ring.insert(id);
         }
+        let old_load = old.and_then(|old| old.load_beyond_reserve);
+        self.drain_destinations.update(id, old_load, new.load_beyond_reserve);
         let indexes = [(true, &mut self.available_hosts), (false, &mut self.unhealthy_hosts)];
         for (is_healthy, hosts) in indexes {
             let get_load =

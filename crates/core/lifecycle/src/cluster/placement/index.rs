@@ -28,7 +28,7 @@ pub(crate) struct AvailableHosts {
 }
 
 impl AvailableHosts {
-    pub(super) fn update(&mut self, id: &HostId, old: Option<HostLoad>, new: Option<HostLoad>) {
+    pub(crate) fn update(&mut self, id: &HostId, old: Option<HostLoad>, new: Option<HostLoad>) {
         if old == new {
             return;
         }
@@ -40,6 +40,10 @@ impl AvailableHosts {
             self.by_slot_share.insert((load.slot_share, id.clone()));
             self.by_free_memory.insert((load.free_memory_bytes, id.clone()));
         }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_slot_share.is_empty()
     }
 
     /// Returns a few hosts with their slot shares, which are the lowest, in ascending order.

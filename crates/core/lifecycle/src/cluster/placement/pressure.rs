@@ -32,6 +32,11 @@ impl FreeCapacity {
         self.add_vms(1, size)
     }
 
+    /// Returns what is free beside `vm_count` slots and the total size `reserve`.
+    pub(crate) fn subtract_reserve(self, vm_count: u64, reserve: VmSize) -> Self {
+        Self { vm_count: self.vm_count - i128::from(vm_count), ..self.add_vms(-1, reserve) }
+    }
+
     fn add_vms(self, count: i128, size: VmSize) -> Self {
         Self {
             vm_count: self.vm_count + count,
@@ -60,6 +65,14 @@ impl VmDemand {
     pub fn accepts_host(&self, host: &Host) -> bool {
         self.pinned_host.as_ref().is_none_or(|id| *id == host.id)
             && host.is_compatible_with(&self.session)
+    }
+
+    /// Returns whether `other` fits exactly where this VM does.
+    pub fn needs_same_capacity(&self, other: &Self) -> bool {
+        let (session, other_session) = (&self.session, &other.session);
+        (self.get_size(), &self.pinned_host) == (other.get_size(), &other.pinned_host)
+            && session.get_platform() == other_session.get_platform()
+            && session.is_platform_unknown() == other_session.is_platform_unknown()
     }
 
     /// Returns whether another request has started, ended or deleted the session since the refusal.

@@ -54,7 +54,7 @@ impl ClusterState {
             self.insert_decoded_session(Arc::unwrap_or_clone(session));
         }
         (self.available_hosts, self.unhealthy_hosts) = Default::default();
-        (self.host_ring, self.lease_order) = Default::default();
+        (self.drain_destinations, self.host_ring, self.lease_order) = Default::default();
         for (id, host) in self.hosts.clone() {
             let sizes = || host.assignments.values().map(|(_, assignment)| assignment.size);
             let used = VmSize {

@@ -10,21 +10,10 @@ use super::fields::SessionExtension;
 use super::{Eviction, Placement};
 use crate::cluster::transaction::Transaction;
 use crate::{
-    Candidate, ClusterState, Epoch, Host, HostId, HostState, Integrity, Intent, LogIndex,
-    MigrationVms, Refusal, RestoreFailure, RestoreFailureKind, Session, SessionId, SessionState,
-    VmId, VmSize, truncate_message,
+    Candidate, ClusterState, Epoch, Host, HostId, HostState, Integrity, LogIndex, MigrationVms,
+    Refusal, RestoreFailure, RestoreFailureKind, Session, SessionId, SessionState, VmId,
+    truncate_message,
 };
-
-/// A drain migrates this many VMs of a host at a time. More would share its link with each freeze.
-const MAX_DRAIN_MIGRATIONS: usize = 8;
-
-/// A drain's migration leaves its destination's capacity divided by this to resumes.
-const RESUME_RESERVE_DIVISOR: u64 = 8;
-/// The same while the destination evicts a VM. On a congested store most hosts do, and free slots slowly.
-const EVICTING_RESERVE_DIVISOR: u64 = 4;
-/// A busy VM without a destination is evicted only while its host has fewer drain evictions. They share the
-/// store with those that free slots for resumes.
-const MAX_FALLBACK_EVICTIONS: usize = 2;
 
 /// Part of a session's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Numbered)]
@@ -111,32 +100,9 @@ impl Session {
     }
 }
 
-impl Host {
-    /// Returns whether one more VM of `size` fits beside the reserve for resumes. That is rounded down to
-    /// whole VMs, so a small host has none.
-    fn has_capacity_beyond_reserve(&self, size: VmSize) -> bool {
-        let ((vm_count, used), capacity) = (self.compute_usage(), self.capacity);
-        let is_evicting = (self.assignments.values())
-            .any(|(_, assignment)| matches!(assignment.intent, Intent::Evict { .. }));
-        let divisor = if is_evicting { EVICTING_RESERVE_DIVISOR } else { RESUME_RESERVE_DIVISOR };
-        [
-            (vm_count, capacity.max_vms.into(), 1),
-            (used.memory_bytes, capacity.memory_bytes, size.memory_bytes),
-            (used.disk_bytes, capacity.disk_bytes, size.disk_bytes),
-        ]
-        .into_iter()
-        .all(|(used, limit, size): (u64, u64, u64)| {
-            limit
-                .saturating_sub(used)
-                .checked_div(size)
-                .is_none_or(|free_count| free_count > limit / size / divisor)
-        })
-    }
-}
-
 impl ClusterState {
     /// Returns the reason for which the activated VM of `session` cannot migrate.
-    fn check_migration_source(&self, session: &Session) -> Result<(), String> {
+    pub(super) fn check_migration_source(&self, session: &Session) -> Result<(), String> {
         let state = session.state();
         let Some(vm) = session.activated.as_ref().filter(|_| state == SessionState::Active) else {
             return Err(format!("the session is {state}"));
@@ -173,15 +139,6 @@ impl ClusterState {
         }
     }
 
-    /// Returns whether a busy VM without a destination keeps serving on `source`, which repeats its report.
-    fn should_delay_departure(&self, source: &Host) -> bool {
-        let assignments = source.assignments.values();
-        let evictions = assignments.filter(|(_, assignment)| assignment.is_drain);
-        evictions.count() >= MAX_FALLBACK_EVICTIONS
-            && source.get_inventory().is_some_and(|inventory| !inventory.is_shutting_down)
-            && self.hosts().any(|host| host.state() == HostState::Ready)
-    }
-
     /// Returns `pinned_host`, or else a healthy host other than that of `session`.
     fn choose_destination(
         &self,
@@ -192,17 +149,25 @@ impl ClusterState {
         if let Some(id) = pinned_host {
             return self.get_host(id).filter(|host| host.can_start(session));
         }
-        let is_drain = session.extension().migration.is_departure_requested;
-        let is_eligible = |host: &Host| {
-            Some(&host.id) != session.host()
-                && host.faults.is_empty()
-                && (!is_drain || host.has_capacity_beyond_reserve(session.spec.size))
-        };
+        if session.extension().migration.is_departure_requested {
+            return self.choose_drain_destination(session, false, candidates);
+        }
+        let is_eligible = |host: &Host| Some(&host.id) != session.host() && host.faults.is_empty();
+        self.choose_named_candidate(session, candidates, is_eligible)
+            .or_else(|| self.find_least_loaded_host(session, true, is_eligible))
+    }
+
+    /// Returns the best of the `candidates` that name a host which passes `filter`.
+    pub(super) fn choose_named_candidate(
+        &self,
+        session: &Session,
+        candidates: &[Candidate],
+        filter: impl Fn(&Host) -> bool,
+    ) -> Option<&Host> {
         let candidates = candidates.iter().filter(|candidate| {
-            candidate.host.as_ref().and_then(|id| self.get_host(id)).is_some_and(is_eligible)
+            candidate.host.as_ref().and_then(|id| self.get_host(id)).is_some_and(&filter)
         });
         self.choose_candidate(session, &Vec::from_iter(candidates.cloned()))
-            .or_else(|| self.find_least_loaded_host(session, true, is_eligible))
     }
 }
 
@@ -242,14 +207,17 @@ impl Transaction<'_> {
         candidates: &[Candidate],
     ) -> Result<(), Refusal> {
         let host = self.state.choose_destination(session, pinned_host, candidates);
-        let host = host.ok_or(Refusal::NoCapacity)?;
+        self.assign_destination(session, host.ok_or(Refusal::NoCapacity)?);
+        Ok(())
+    }
+
+    pub(super) fn assign_destination(&self, session: &mut Session, host: &Host) {
         record_coverage("migration_started");
         let vm = VmId(session.get_issued_epoch().next().0);
         let destination = Placement { vm, host: host.id.clone(), incarnation: host.incarnation };
         let migration = Migration { destination, epoch: session.epoch, index: self.index() };
         let fields = &mut session.extension_mut().migration;
         (fields.current, fields.reserved_vm, fields.failure) = (Some(migration), vm, None);
-        Ok(())
     }
 
     /// Replaces the destination's VM of any migration in progress, since it has restored a former saved snapshot.
@@ -266,51 +234,6 @@ impl Transaction<'_> {
                 "the source saved a checkpoint first, and that host has no room to restore it",
             );
         }
-    }
-
-    /// Begins to move the activated VM of `session` off its draining host.
-    pub(crate) fn request_departure(&self, session: &mut Session) {
-        let inventory = session
-            .activated
-            .as_ref()
-            .and_then(|vm| self.state.hosts[&vm.placement.host].get_inventory());
-        if inventory.is_some_and(|inventory| inventory.migrates_vms)
-            && self.state.check_migration_source(session).is_ok()
-        {
-            session.extension_mut().migration.is_departure_requested = true;
-        } else {
-            session.start_eviction(Eviction::Drain);
-        }
-    }
-
-    /// Applies [`VmEvent::Departing`](crate::VmEvent::Departing). The host repeats that while it waits
-    /// for other migrations.
-    pub(crate) fn start_departure(
-        &self,
-        session: &mut Session,
-        is_busy: bool,
-        candidates: &[Candidate],
-    ) {
-        let fields = &session.extension().migration;
-        let Some(host) = session
-            .host()
-            .cloned()
-            .filter(|_| fields.is_departure_requested && fields.current.is_none())
-        else {
-            return;
-        };
-        if is_busy && self.state.check_migration_source(session).is_ok() {
-            let assignments = self.state.hosts[&host].assignments.values();
-            let sources = assignments
-                .filter(|(_, assignment)| assignment.get_migration_destination().is_some());
-            if sources.count() >= MAX_DRAIN_MIGRATIONS
-                || self.start_migration(session, None, candidates).is_ok()
-                || self.state.should_delay_departure(&self.state.hosts[&host])
-            {
-                return;
-            }
-        }
-        session.start_eviction(Eviction::Drain);
     }
 
     /// Activates the destination's VM, which holds the state of the frozen source.

@@ -13,6 +13,7 @@
 //! ```
 
 pub(crate) mod command;
+mod departure;
 pub(crate) mod drain;
 pub(crate) mod expiry;
 pub(crate) mod fields;

@@ -150,8 +150,8 @@ impl Transaction<'_> {
                     "it cannot end between the checkpoints that max_unsaved_age requires",
                 ),
             VmEvent::MigrationStalled(_) | VmEvent::MigrationTooSlow(_) => {}
-            VmEvent::Departing { is_busy } if is_activated => {
-                self.start_departure(session, is_busy, candidates)
+            VmEvent::Departing { .. } if is_activated => {
+                self.start_departure(session, &report.event, candidates)
             }
             VmEvent::Present if is_activated && is_current => {
                 self.adopt(session, reporter);

@@ -90,9 +90,10 @@ impl<'a> HostSearch<'a, '_> {
             self.take_sample(template_hosts, is_healthy).min_by_key(|host| compute_cost(host));
         let max_cost = lowest_cost + lowest_cost / TEMPLATE_IMBALANCE_DIVISOR;
         let balanced = template_host.filter(|it| compute_cost(it) <= max_cost).unwrap_or(cheapest);
-        let max_restore_count = cheapest.restore_count + MAX_EXCESS_RESTORE_COUNT;
+        let max_restore_count = cheapest.counts.restore_count + MAX_EXCESS_RESTORE_COUNT;
         let mut cached = last_host.into_iter().chain(template_host);
-        let cached = cached.find(|it| it.restore_count < max_restore_count).unwrap_or(balanced);
+        let cached =
+            cached.find(|it| it.counts.restore_count < max_restore_count).unwrap_or(balanced);
         Some(if cached.id == balanced.id || budget.try_spend() { balanced } else { cached })
     }
 
@@ -133,5 +134,5 @@ fn compute_slot_share(host: &Host) -> u64 {
 }
 
 fn compute_cost(host: &Host) -> u64 {
-    compute_slot_share(host) + host.restore_count * RESTORE_COST
+    compute_slot_share(host) + host.counts.restore_count * RESTORE_COST
 }

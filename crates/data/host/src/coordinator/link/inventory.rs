@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use sandplane_lifecycle::{LogIndex, VmInventory, VmSize};
 use sandplane_protocol::host_stream::HostRequest;
 use sandplane_protocol::node::Fenced;
@@ -60,6 +61,12 @@ impl CoordinatorLink {
             self.inventory_signal.notify_one();
         }
     }
+
+    /// Returns whether the coordinators have committed the latest inventory.
+    pub(crate) fn is_inventory_committed(&self) -> bool {
+        let state = self.state.lock();
+        state.committed_sequence > 0 && state.committed_sequence == state.inventory.sequence
+    }
 }
 
 /// Sends the inventory after each change, until the coordinators fence this incarnation.
@@ -75,9 +82,11 @@ pub(super) async fn send_inventories(link: Arc<CoordinatorLink>) -> Fenced {
         let send_inventory = |index, timeout| {
             let inventory = link.state.lock().inventory;
             link.call_or_leave(index, HostRequest::Inventory(inventory), timeout)
+                .map_ok(move |_| inventory.sequence)
         };
-        if let Err(fenced) = call_until_committed(link, &policy, send_inventory).await {
-            return fenced;
+        match call_until_committed(link, &policy, send_inventory).await {
+            Ok(sequence) => link.state.lock().committed_sequence = sequence,
+            Err(fenced) => return fenced,
         }
     }
 }

@@ -126,6 +126,8 @@ struct LinkState {
     applied_index: LogIndex,
     health: HostFaults,
     inventory: VmInventory,
+    /// The `sequence` of the latest committed inventory.
+    committed_sequence: u64,
     /// The bindings that the host serves and the log does not show yet.
     unconfirmed_bindings: BTreeMap<SlotKey, Epoch>,
 }
@@ -183,6 +185,7 @@ impl CoordinatorLink {
             applied_index: registration.update.index,
             health: HostFaults::default(),
             inventory: VmInventory::default(),
+            committed_sequence: 0,
             unconfirmed_bindings: BTreeMap::new(),
         };
         let ping_signals = urls.iter().map(|_| Notify::new()).collect();
@@ -234,6 +237,11 @@ impl CoordinatorLink {
             None => _ = state.unconfirmed_bindings.remove(key),
         }
         self.reports.set_reports(key, reports, self.runtime.now());
+    }
+
+    /// Sends the reports of the VMs that wait in a drain again, because a migration has ended.
+    pub(crate) fn repeat_departures(&self) {
+        self.reports.repeat_departures(self.runtime.now());
     }
 
     /// Tells every replica of `health` if it has changed.

@@ -63,12 +63,27 @@ struct QueueState {
     min_latency: Option<Duration>,
     deferral: Duration,
     deferral_expires_at: Instant,
+    /// The time of the latest [`ReportQueue::repeat_departures`].
+    last_repeat_time: Option<Instant>,
 }
 
 struct QueuedReport {
     report: VmReport,
     due_at: Instant,
     is_committed: bool,
+}
+
+impl QueueState {
+    fn record_latency(&mut self, latency: Duration, now: Instant) {
+        let min_latency = self.min_latency.map_or(latency, |min| min.min(latency));
+        let queueing = latency.saturating_sub(min_latency * UNLOADED_LATENCY_FACTOR);
+        if !queueing.is_zero() {
+            record_coverage("report_commit_queued");
+        }
+        self.min_latency = Some(min_latency);
+        self.deferral = (queueing * DEFERRAL_FACTOR).min(MAX_DEFERRAL);
+        self.deferral_expires_at = now + MAX_SAMPLE_AGE;
+    }
 }
 
 impl ReportQueue {
@@ -93,6 +108,16 @@ impl ReportQueue {
         }
     }
 
+    /// Makes each report of [`VmEvent::Departing`] due, also one that is being sent.
+    pub(super) fn repeat_departures(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.last_repeat_time = Some(now);
+        for entry in state.entries.values_mut().filter(|entry| entry.report.event.is_departing()) {
+            entry.due_at = entry.due_at.min(now);
+            self.signal.notify_one();
+        }
+    }
+
     pub(super) fn get_earliest_time(&self) -> Option<Instant> {
         self.state.lock().entries.values().map(|entry| entry.due_at).min()
     }
@@ -109,23 +134,19 @@ impl ReportQueue {
 
     /// Records that `reports`, first sent at `sent_at`, are committed.
     pub(super) fn record_commit(&self, reports: &[VmReport], sent_at: Instant, now: Instant) {
-        if reports.is_empty() {
-            return;
+        let mut state = self.state.lock();
+        // A replica can answer these without a commit.
+        if !reports.iter().all(|report| report.event.is_departing()) {
+            state.record_latency(now - sent_at, now);
         }
-        let (mut state, latency) = (self.state.lock(), now - sent_at);
-        let min_latency = state.min_latency.map_or(latency, |min| min.min(latency));
-        let queueing = latency.saturating_sub(min_latency * UNLOADED_LATENCY_FACTOR);
-        if !queueing.is_zero() {
-            record_coverage("report_commit_queued");
-        }
-        state.min_latency = Some(min_latency);
-        state.deferral = (queueing * DEFERRAL_FACTOR).min(MAX_DEFERRAL);
-        state.deferral_expires_at = now + MAX_SAMPLE_AGE;
+        let is_repeat_due = state.last_repeat_time.is_some_and(|time| sent_at < time);
         for report in reports {
             let key = ((report.session.clone(), report.vm), report.event == VmEvent::Serving);
             let entry = state.entries.get_mut(&key);
             if let Some(entry) = entry.filter(|entry| entry.report == *report) {
-                (entry.due_at, entry.is_committed) = (now + REPEAT_DELAY, true);
+                let is_due = is_repeat_due && report.event.is_departing();
+                entry.due_at = if is_due { now } else { now + REPEAT_DELAY };
+                entry.is_committed = true;
             }
         }
     }
@@ -172,6 +193,25 @@ mod tests {
             add_report(&queue, create_report(1, DESTROYED), now);
             assert_eq!(queue.get_earliest_time(), Some(now + MILLISECOND * expected_ms));
         }
+    }
+
+    #[test]
+    fn waiting_departure_is_due_once_a_migration_has_ended() {
+        let (queue, start) = (ReportQueue::default(), Instant::default());
+        let get_time = |millis| start + MILLISECOND * millis;
+        let event = VmEvent::Departing { is_busy: true, has_fast_uploads: false };
+        let reports = [create_report(1, event)];
+        add_report(&queue, reports[0].clone(), start);
+        queue.record_commit(&reports, start, get_time(1));
+        assert_eq!(queue.get_earliest_time(), Some(get_time(1) + REPEAT_DELAY));
+        queue.repeat_departures(get_time(2));
+        assert_eq!(queue.get_earliest_time(), Some(get_time(2)));
+        // The replica may have examined the report before this migration ended.
+        queue.repeat_departures(get_time(3));
+        queue.record_commit(&reports, get_time(2), get_time(4));
+        assert_eq!(queue.get_earliest_time(), Some(get_time(4)));
+        queue.record_commit(&reports, get_time(4), get_time(5));
+        assert_eq!(queue.get_earliest_time(), Some(get_time(5) + REPEAT_DELAY));
     }
 
     #[test]
