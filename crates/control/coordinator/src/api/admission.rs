@@ -40,8 +40,8 @@ const MAX_OPEN_BATCH_ITEMS: usize = 256;
 const MAX_COMMITTING_BATCH_ITEMS: usize = 64;
 const MAX_CONCURRENT_SCANS: usize = 1;
 const ITEM_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A batch request counts as this many waits for the store, in addition to its items.
-const BATCH_STORE_SLOT_COUNT: usize = 64;
+/// A batch request counts as `max_requests` divided by this many waits for the store, in addition to its items.
+const BATCH_STORE_SLOT_DIVISOR: usize = 128;
 /// A batch request waits for the store once the archive lags by this much.
 const BATCH_STALL_DURATION: Duration = Duration::from_secs(1);
 
@@ -237,11 +237,12 @@ pub(super) async fn run_batch_item<T>(
 
 /// Makes the calling batch request a wait for the store whenever the archive stalls. It never returns.
 pub(super) async fn release_stalled_batch(node: &Node) -> Infallible {
+    let slot_count = node.config.max_requests.div_ceil(BATCH_STORE_SLOT_DIVISOR);
     loop {
         node.runtime.sleep(BATCH_STALL_DURATION).await;
         if node.archive.get_lag(node.runtime.now()) >= BATCH_STALL_DURATION {
             // Without slots its items fail at once.
-            with_slots(|slots| slots.begin_store_wait(BATCH_STORE_SLOT_COUNT)).ok();
+            with_slots(|slots| slots.begin_store_wait(slot_count)).ok();
         }
     }
 }
