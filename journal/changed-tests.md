@@ -7,6 +7,7 @@ A model that wrote none of the changes checked each modified or deleted line of 
 | `swarm`: `max_unsaved_age_exceeded`, `migrations_delay_checkpoint` | The clock runs during a migration, and the second rule applies to a first migration too. Both excuse a migration that has met a fault, or an upload of over a quarter of the age. | A due checkpoint interrupts a transfer, unless the store is too slow for it | Not checked independently yet. Stricter, except that the second rule had no such excuse. |
 | `swarm`: `expired_under_former_setting` | A former version of the timeout may delete if it equals the confirmed value | An update that changes nothing no longer waits for the archive | Not checked independently yet. The value is still the confirmed one. |
 | The import sweep, and three import tests of `recovery/forks.rs` | Half of the seeds, and those tests, first remove the records of names and forks. The other seeds accept the loss of no acknowledged one. A fork that only its record shows needs no `metadata`. | An import now finds them, and those of 0cb8704b still have no record | Not checked independently yet. Stricter: such a fork could be lost altogether. |
+| `swarm`: `session_not_expired` | Requires no expiry while no host is `ready` | Seed 117 ended with three lost hosts and a drained one. An expiry then is the bug that `lifecycle/retention_ends_while_no_resume_can_succeed` shows. | Not checked independently yet. Unchanged while any host is `ready`. |
 | `swarm`: damage of pinned packs (new) | Skipped in seeds with `LostPages` | A seed with both failed with `needless_loss` | **Weaker than first written.** `draw_page_losses` already avoided that combination, so no earlier coverage is lost. But the failure has no recorded seed or cause, and the comment's reason, that the VM is kept, does not explain a VM that was given up. To restore: trace the seed, fix the system or exempt that exact state, and remove the skip. |
 | `swarm`: `unexplained_expiry` under `LaggingReplica` (new) | One follower's delay of 1 to 4 s counts as `SlowReplicas` for the whole phase | The fault tests purges by a lagging replica | **Weaker** in about 8% of the seeds: it explains at least 10 to 40 s of silence, with leases of 1 to 24 s. To restore: count the delay only while a quorum needs that replica. |
 | `restarted_agent_adopts_its_vms_and_finishes_their_uploads` | A checkpoint and a new disk write of 3 MiB precede the eviction | An adopted VM is saved at once | **Slightly weaker.** The assertions are the same, but the interrupted upload no longer has written memory pages. To restore: also write memory after the checkpoint. |

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sandplane_client::{Client, ClientConfig, ClientError};
-use sandplane_lifecycle::{DeadReason, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, HostState, SessionId, SessionState};
 use sandplane_protocol::api::{CreateSession, Expiry, ForkSession, ResumeSession, Session};
 use sandplane_protocol::guest::Device;
 
@@ -180,7 +180,11 @@ fn check_expired(cluster: &Cluster, id: &SessionId) -> Result<(), crate::monitor
     };
     let has_short_timeout = session.idle_timeout() <= Some(Duration::from_secs(MAX_PERIOD_SECONDS));
     let has_end = session.has_deleting_timeout() || session.expiry_policy().retention.is_some();
-    let is_kept = session.is_rollback_required() || session.state() == SessionState::Dead;
+    // The hosts that never return can be all but the drained ones. No resume can then succeed (R42).
+    let has_ready_host = cluster
+        .read_committed_state(|state| state.hosts().any(|it| it.state() == HostState::Ready));
+    let is_kept =
+        session.is_rollback_required() || session.state() == SessionState::Dead || !has_ready_host;
     require!(
         !(has_short_timeout && has_end) || is_kept,
         P4,
