@@ -47,3 +47,5 @@ The odd import seeds without expiry now set all replicas' clocks back by a day b
 `packs_that_an_upload_replaces_stay_and_are_evicted_first` asserted that a full cache keeps the previous manifest. It now asserts, as exactly, that this leaves with the replaced packs: a VM's directory has a copy of its base's manifest.
 
 `test_exec_and_shell_pass_input_output_and_exit_codes` expected a terminal for a piped `session shell`, which [truncated long lines](bugs/shell-truncates-long-input-line.md). It now makes that assertion with a terminal as the input, and also checks the piped shell's exact output. No other model has checked this change.
+
+`load_is_not_promoted_during_the_faults_of_a_first_answer` compared downloaded bytes, which changed with the bulk window. Its replacement, `load_is_promoted_after_the_faults_of_a_first_answer_and_during_those_of_a_scan`, counts the promotions themselves.

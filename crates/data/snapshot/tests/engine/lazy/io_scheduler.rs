@@ -2,12 +2,15 @@
 
 use std::pin::pin;
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, select};
 use sandplane_lifecycle::{SnapshotRef, StoreId};
 use sandplane_runtime::{Runtime, Task};
 use sandplane_runtime_sim::{CpuConfig, MachineConfig, SimStore, StoreConfig};
-use sandplane_testpoint::run_with_planted_bug;
+use sandplane_testpoint::{Observer, run_with_planted_bug, set_observer};
 use sandplane_throttle::{ByteSize, Latency, StoreProfile};
 
 use super::*;
@@ -427,27 +430,40 @@ fn only_two_faulting_vms_are_promoted_at_a_time() {
     });
 }
 
+#[derive(Default)]
+struct PromotionCounter(Cell<u32>);
+
+impl Observer for PromotionCounter {
+    fn should_take_branch(&self, _: &'static str) -> bool {
+        false
+    }
+
+    fn record_coverage(&self, name: &'static str) {
+        self.0.set(self.0.get() + u32::from(name == "vm_promoted"));
+    }
+
+    fn is_bug_enabled(&self, _: &'static str) -> bool {
+        false
+    }
+}
+
 #[test]
-fn load_is_not_promoted_during_the_faults_of_a_first_answer() {
-    let count_concurrent_bytes = |is_promoted: bool| {
+fn load_is_promoted_after_the_faults_of_a_first_answer_and_during_those_of_a_scan() {
+    for (fault_count, expected_count) in [(10, 0), (40, 1)] {
         run_fleet_test(async |fleet| {
-            fleet.limit_store(2.0);
-            let host = fleet.add_host(CpuConfig::default());
-            host.load_new_vm().await;
-            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            let counter = Rc::new(PromotionCounter::default());
+            set_observer(Some(counter.clone()));
+            fleet.limit_store(1.0);
+            let (_, loader) = fleet.add_host(CpuConfig::default()).restore_vm(Duration::ZERO).await;
             let _load = fleet.runtime.spawn(load_session(loader.clone()));
-            if is_promoted {
-                loader.promote();
-            }
-            let started_bytes = host.engine.stats().downloaded_bytes;
-            for page in (0..10).map(|index| LAST_PAGE.page - index * 10) {
+            for page in (0..fault_count).map(|index| LAST_PAGE.page - index * 10) {
                 loader.serve_fault(PageFault { page, ..LAST_PAGE }).await.unwrap();
             }
-            host.engine.stats().downloaded_bytes - started_bytes
-        })
-    };
-    let [bytes, promoted_bytes] = [false, true].map(count_concurrent_bytes);
-    assert!(bytes < promoted_bytes * 2 / 3, "{bytes} bytes against {promoted_bytes}");
+            assert_eq!(counter.0.get(), expected_count);
+            fleet.runtime.sleep(SECOND / 8).await;
+            assert_eq!(counter.0.get(), 1);
+        });
+    }
 }
 
 /// Returns whether a VM's load ends while two VMs of its host are stopped during theirs.
