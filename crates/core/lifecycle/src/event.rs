@@ -106,6 +106,9 @@ pub enum VmEvent {
         /// quickly. It is `false` before [`RulesVersion::Version6`](crate::RulesVersion::Version6).
         #[tag(2)]
         has_fast_uploads: bool,
+        /// Whether the drain is so recent that the VM should wait for a destination, if uploads are fast.
+        #[tag(3)]
+        may_wait: bool,
     },
     /// The migration to this destination VM has passed its deadline, or its source has exited.
     #[tag(51)]

@@ -22,6 +22,8 @@ const FREEZE_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLACED_BASES: usize = 8;
 /// A drain migrates a VM that had a request within this time or since its last save, and evicts any other.
 const BUSY_PERIOD: Duration = Duration::from_secs(30);
+/// A busy VM waits this long for a destination. Its eviction would free no slot, since its next request takes one.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The migration of which the VM is the source.
 #[derive(Debug)]
@@ -49,6 +51,8 @@ enum Phase {
 
 impl VmMachine {
     pub(super) fn follow_migration(&mut self, assignment: &Assignment, now: Instant) {
+        self.departure_start =
+            assignment.is_departure_requested.then(|| self.departure_start.unwrap_or(now));
         let destination = assignment.get_migration_destination();
         if self.get_migration_destination() != destination {
             if self.is_closed_for_migration() && assignment.intent != crate::Intent::Retire {
@@ -242,7 +246,9 @@ impl VmMachine {
                 || host.now < self.last_activity + BUSY_PERIOD
                 || self.checkpoints.has_unsaved_requests;
             let is_busy = is_busy && self.process != Process::Exited;
-            let event = VmEvent::Departing { is_busy, has_fast_uploads: false };
+            let may_wait = host.has_version6_rules
+                && self.departure_start.is_some_and(|time| host.now < time + DESTINATION_TIMEOUT);
+            let event = VmEvent::Departing { is_busy, has_fast_uploads: false, may_wait };
             return assignment.is_departure_requested.then_some(event);
         };
         let is_stalled = self.process == Process::Exited

@@ -216,6 +216,8 @@ pub struct VmMachine {
     damage: Damage,
     ended_read_backs: EndedReadBacks,
     deferred_drain: Option<DeferredDrain>,
+    /// Since when the assignment has requested a departure.
+    departure_start: Option<Instant>,
     migration: Option<OutgoingMigration>,
     /// The destination of the [`Action::ServeMigration`] in flight.
     served_destination: Option<crate::VmId>,
@@ -262,6 +264,7 @@ impl VmMachine {
             damage: Damage::None,
             ended_read_backs: EndedReadBacks::default(),
             deferred_drain: None,
+            departure_start: None,
             migration: None,
             served_destination: None,
             is_parent_untracked: false,

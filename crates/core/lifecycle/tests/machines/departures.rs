@@ -8,8 +8,9 @@ use sandplane_testpoint::{Observer, set_observer};
 
 use crate::fixture::*;
 
-const BUSY: VmEvent = VmEvent::Departing { is_busy: true, has_fast_uploads: false };
-const FAST_BUSY: VmEvent = VmEvent::Departing { is_busy: true, has_fast_uploads: true };
+const BUSY: VmEvent = VmEvent::Departing { is_busy: true, has_fast_uploads: false, may_wait: true };
+const FAST_BUSY: VmEvent =
+    VmEvent::Departing { is_busy: true, has_fast_uploads: true, may_wait: false };
 const SOURCE: &str = "h0000";
 const VM_SIZE: VmSize = VmSize { memory_bytes: 2 << 30, disk_bytes: 1 << 30 };
 
@@ -153,7 +154,12 @@ fn replica_commits_only_the_reports_that_change_the_state() {
         (56, FAST_BUSY, (8, 0)),
         (59, FAST_BUSY, (3, 2)),
         (60, FAST_BUSY, (0, 2)),
-        (64, VmEvent::Departing { is_busy: false, has_fast_uploads: false }, (0, 64)),
+        (60, VmEvent::Departing { is_busy: true, has_fast_uploads: true, may_wait: true }, (0, 0)),
+        (
+            64,
+            VmEvent::Departing { is_busy: false, has_fast_uploads: false, may_wait: true },
+            (0, 64),
+        ),
     ] {
         for is_filtered in [false, true] {
             let capacity = create_capacity(64, 1024);

@@ -260,7 +260,7 @@ impl Recorder {
             self.fixture.get_host(&name).generation(),
             CallId(1),
         ));
-        self.report(VmEvent::Departing { is_busy: true, has_fast_uploads: true });
+        self.report(VmEvent::Departing { is_busy: true, has_fast_uploads: true, may_wait: false });
         self.apply(SessionCommand::ForceDrainEviction(session(), self.get_epoch()));
         let incarnation = self.fixture.get_host(&name).incarnation();
         self.apply(PlacementCommand::SetHostHealth {

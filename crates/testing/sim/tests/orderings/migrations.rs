@@ -292,33 +292,50 @@ fn drain_leaves_slots_to_resumes_and_evicts_two_busy_vms_at_a_time() {
     });
 }
 
+/// Drains 13 busy VMs with fast uploads, while the other host has room for two beside its reserve. Returns the
+/// duration, and the number of migrated VMs.
+async fn drain_into_full_host(script: &Script) -> (Duration, usize) {
+    for number in 1..26 {
+        script.create_other_session(&format!("a{number}")).await;
+    }
+    let (cluster, source) = (&script.cluster, script.cluster.get_host_id(1));
+    let sessions = cluster.read_committed_state(|state| {
+        Vec::from_iter(state.list_sessions(None, Some(&source), None))
+    });
+    assert_eq!(sessions.len(), 13);
+    script.sleep(Duration::from_secs(5)).await;
+    for session in &sessions {
+        script.client.checkpoint_session(session.id(), session.epoch()).await.unwrap();
+    }
+    let start = cluster.world().now();
+    cluster.set_draining(1, true).await;
+    script.wait_for_drain().await;
+    assert!(cluster.get_vms(2).get_vms().len() < 16);
+    let migrated_count = cluster.read_committed_state(|state| {
+        let records = sessions.iter().filter_map(|it| state.get_session(it.id()).zip(Some(it)));
+        records.filter(|(record, previous)| record.has_migrated_from(previous.epoch())).count()
+    });
+    (cluster.world().now() - start, migrated_count)
+}
+
 #[test]
 fn drain_with_fast_uploads_evicts_unused_vms_to_migrate_the_busy_ones() {
     let config = ClusterConfig { migrates_vms: true, ..create_tight_config(2, 16) };
     run_script(&config, &["has_fast_uploads: true", "EvictEarly"], async |script| {
-        for number in 1..26 {
-            script.create_other_session(&format!("a{number}")).await;
-        }
-        let (cluster, source) = (&script.cluster, script.cluster.get_host_id(1));
-        let sessions = cluster.read_committed_state(|state| {
-            Vec::from_iter(state.list_sessions(None, Some(&source), None))
-        });
-        assert_eq!(sessions.len(), 13);
-        script.sleep(config.pressure_idle_time).await;
-        for session in &sessions {
-            script.client.checkpoint_session(session.id(), session.epoch()).await.unwrap();
-        }
-        let start = cluster.world().now();
-        cluster.set_draining(1, true).await;
-        script.wait_for_drain().await;
-        assert!(cluster.world().now() - start < Duration::from_secs(5));
-        let migrated_count = cluster.read_committed_state(|state| {
-            let records = sessions.iter().filter_map(|it| state.get_session(it.id()).zip(Some(it)));
-            records.filter(|(record, previous)| record.has_migrated_from(previous.epoch())).count()
-        });
-        // Without the early evictions, host 2 has room for two.
-        assert!(migrated_count >= 9, "{migrated_count}");
-        assert!(cluster.get_vms(2).get_vms().len() < 16);
+        let (duration, migrated_count) = drain_into_full_host(script).await;
+        assert!(duration < Duration::from_secs(5), "{duration:?}");
+        assert_eq!(migrated_count, 13);
+    });
+}
+
+#[test]
+fn busy_vms_wait_15_seconds_for_a_destination_and_are_then_evicted() {
+    let mut config = ClusterConfig { migrates_vms: true, ..create_tight_config(2, 16) };
+    config.pressure_idle_time = Duration::ZERO;
+    run_script(&config, &["may_wait: false", "session is evicting"], async |script| {
+        let (duration, migrated_count) = drain_into_full_host(script).await;
+        assert!((15..25).contains(&duration.as_secs()), "{duration:?}");
+        assert_eq!(migrated_count, 2);
     });
 }
 

@@ -125,7 +125,7 @@ impl ClusterState {
         event: &VmEvent,
         candidates: &[Candidate],
     ) -> Departure<'_> {
-        let &VmEvent::Departing { is_busy: true, has_fast_uploads } = event else {
+        let &VmEvent::Departing { is_busy: true, has_fast_uploads, may_wait } = event else {
             return Departure::Evict;
         };
         if self.check_migration_source(session).is_err() {
@@ -137,7 +137,8 @@ impl ClusterState {
         if let Some(host) = self.choose_drain_destination(session, has_fast_uploads, candidates) {
             return Departure::Migrate(host);
         }
-        let is_delayed = counts.drain_count >= MAX_FALLBACK_EVICTIONS
+        let is_delayed = ((has_fast_uploads && may_wait)
+            || counts.drain_count >= MAX_FALLBACK_EVICTIONS)
             && source.get_inventory().is_some_and(|inventory| !inventory.is_shutting_down)
             && (!self.available_hosts.is_empty()
                 || self.hosts().any(|host| host.state() == HostState::Ready));

@@ -199,7 +199,7 @@ mod tests {
     fn waiting_departure_is_due_once_a_migration_has_ended() {
         let (queue, start) = (ReportQueue::default(), Instant::default());
         let get_time = |millis| start + MILLISECOND * millis;
-        let event = VmEvent::Departing { is_busy: true, has_fast_uploads: false };
+        let event = VmEvent::Departing { is_busy: true, has_fast_uploads: false, may_wait: false };
         let reports = [create_report(1, event)];
         add_report(&queue, reports[0].clone(), start);
         queue.record_commit(&reports, start, get_time(1));
