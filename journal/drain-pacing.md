@@ -34,4 +34,20 @@ The [reserve for resumes](drain-capacity.md) was chosen for a congested store. O
 | A reserve of a 32nd, eight fallback evictions at a time, and a repeat whenever a VM has left | Four hosts of 28 slots on one machine: the source was empty after 3.6 s, but took the last slots. 11 returns got `no_capacity`, and their p99 was 4.2 s. |
 | **A reserve of a 16th, and at least one VM; unused VMs elsewhere are evicted to make room; a repeat when a migration ends** | Chosen. The fallback stays at two a second, since it only moves the shortage to the returns. |
 
-**Cost:** a drain in a nearly full fleet evicts VMs that have been unused for `--pressure-idle-time`, instead of VMs in use.
+Two drains in a row on stand-in processes, `local-large.toml` with caches of 1.5 times the live bytes on an idle 32-core machine, three alternating runs each. One of six hosts drains for 14 s, and then another.
+The other five lack the slots for all VMs, and the idle timeout of 10 s leaves no VM to evict early. Both columns differ also in [placement](placement.md#keeping-a-sessions-cache) and [peer reads](peer-reads.md#racing-a-late-peer).
+
+| | Before | With the chosen row |
+|---|---|---|
+| The first host is empty, s | 12.3, 5.3, 7.3 | 4.3, 4.4, 4.3 |
+| The second, s | Over 14, 9.4, 12.4 | 4.4, 7.5, 4.4 |
+| Returns in the first drain, p50 / maximum, ms | 139 / 7,022; 78 / 3,535; 98 / 3,815 | **909 / 6,051; 621 / 4,509; 586 / 6,977** |
+| In the second | 78 / 1,337; 80 / 1,803; 65 / 328 | 68 / 1,337; 66 / 248; 77 / 899 |
+
+So where slots are short, a faster drain only begins the shortage sooner. A busy VM with fast uploads therefore waits 15 s for a destination before the fallback applies. That is the default
+`--pressure-idle-time`, after which a VM that nobody uses makes room. The wait has simulated tests, and was not measured on processes. A shortage that outlasts it still delays returns.
+
+A failed idea: a migration waits up to 15 s for a due checkpoint, so I raised that upload to the priority of a pre-copy round. The reduced `fleet-roll-migrating` then drained in 41, 74 and 46 s instead of 36, 60 and 23 s
+(seeds 0 to 2), because the drain's evictions share that priority. The scenario's VMs all begin their checkpoints together, which fills its store.
+
+**Cost:** a drain in a full fleet takes up to 15 s longer. One in a nearly full fleet evicts VMs that have been unused for `--pressure-idle-time`, instead of VMs in use.

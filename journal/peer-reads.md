@@ -103,4 +103,17 @@ The same file with a quarter of the resident and written sizes, one run of 30 re
 
 The starved agents often missed the hedge delay, so this does not calibrate the model. It needs an idle machine.
 
+## Racing a late peer
+
+On separate machines a peer served 39 of 1,036 moved returns. A log line for each read, in a roll of `local-small.toml` on four busy cores, showed two causes:
+
+- **Hedges.** While the drain's migrations started, nearly every restore had a read of over 30 ms. The peer usually still answered before the store, but the first hedge had abandoned it for the whole working set, and counted the return as the store's.
+- **Misses.** After that burst most moves lacked packs of their working set on the peer, whose cache had about the live bytes. Where it had them all, its reads took 1 to 12 ms.
+
+The working set's requests to the store now only join the peer's, and each range takes the first valid copy. A late bulk read no longer sends urgent ones to the store, and a missed index starts the store's read of its pages at once.
+A longer hedge delay was rejected by reasoning: every return from a partitioned peer would pay it.
+
+In the [runs of two drains](drain-pacing.md#pacing), whose peers have the data and idle cores, a peer served 289 of 305 returns that no own cache served, against 211 of 236 before. In the first drain alone it was 195 of 199, against 120 of 134.
+On 16 separate machines with caches of the live bytes it served only 10 of 67 moves (one run), so the share now depends on what the caches keep. **Cost:** a slow peer's bytes can cross the link twice.
+
 Not tried: other hedge delays, further peers, and templates from peers. [Cache retention](cache-retention.md) has the cache's policy.

@@ -138,3 +138,11 @@ With the drain at 50 s instead of 10 s, twelve seeds give a cold p90 of 0.19 to 
 A trace of the bulk window showed a draining host with a size of 128 and 50 reads in flight. The window had grown while the store was fast, and the host then read
 one range at a time without a second's pause. So it never restarted, and a round of 128 reads never ended. Placement only decides which hosts have such a trickle.
 The size now falls to twice the reads that were in flight in the last second.
+
+## Keeping a session's cache
+
+The budget for rebalancing also gave up caches with a session's own data. After an undrain 58 of 104 returns moved to the empty host, and took 736 ms instead of 139 (16 machines, one run).
+It now applies only to templates. The last host still loses when it is full, unhealthy, or has four more restores in flight. Its own gain was not measured.
+
+**Cost:** an empty host fills only with creates, migrations and the returns that their last host cannot take, so slots are used less evenly.
+A session whose cache has long been evicted stays too, since no coordinator knows the caches.

@@ -281,7 +281,13 @@ async fn shutdown_continues_after_a_restore_has_fenced_the_agent() {
     let restart_agent = async || cluster.restart_node(host.as_str()).is_ok();
     wait_until("the agent has exited", restart_agent).await;
     assert!(has_logged("all VMs are saved").await);
-    sandbox.wait_for_state(SessionState::Idle).await;
+    // The VM migrates if the other host has registered again before the shutdown is announced.
+    let has_left = async || {
+        let session = sandbox.fetch_session().await;
+        session.state == SessionState::Idle
+            || (session.state, session.host.as_ref()) == (SessionState::Active, Some(&other_host))
+    };
+    wait_until("the VM has left its host", has_left).await;
     sandbox.resume(None).await;
     sandbox.verify().await;
 }
