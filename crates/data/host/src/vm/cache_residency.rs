@@ -1,5 +1,6 @@
 //! Telling the cache while a VM holds the pages of its session's packs. See `journal/cache-retention.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sandplane_lifecycle::Instant;
@@ -24,6 +25,7 @@ impl CacheResidency {
         let now = host.runtime.now();
         self.started_at = self.started_at.or_else(|| slot.vm.lock().is_some().then_some(now));
         let is_resident = self.started_at.is_some_and(|time| now - time >= MIN_VM_AGE)
+            && !host.is_draining.load(Ordering::Relaxed)
             && !slot.machine.lock().is_departure_near();
         let packs = self.packs.take().filter(|_| is_resident);
         self.packs = packs

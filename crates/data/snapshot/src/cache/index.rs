@@ -64,6 +64,8 @@ pub(super) struct Index {
     write_counts: BTreeMap<String, usize>,
     use_count: u64,
     total_bytes: u64,
+    /// Until this time, resident packs are evicted last.
+    pub(super) resident_hold_end: Instant,
     /// No unread file has an entry.
     pub(super) scan: Scan,
 }
@@ -79,6 +81,7 @@ impl Index {
             write_counts: BTreeMap::new(),
             use_count: 0,
             total_bytes: 0,
+            resident_hold_end: Instant::default(),
             scan: Scan::default(),
         }
     }
@@ -250,6 +253,7 @@ impl Index {
         includes_durable_pins: bool,
     ) -> impl Iterator<Item = &String> + Clone {
         let now = self.runtime.now();
+        let holds_resident = now < self.resident_hold_end;
         let list_queue = |rank: Rank| {
             let mut range = self.names_by_use.range((rank, 0)..=(rank, u64::MAX));
             // The most recently used VM is the furthest from its idle timeout.
@@ -259,7 +263,7 @@ impl Index {
             });
             let weigh_entry = move |((_, use_number), name): (&UseKey, _)| {
                 let age = now - self.entries[name].used_at;
-                ((rank.weigh_age(age), Reverse(*use_number)), name)
+                ((rank.weigh_age(age, holds_resident), Reverse(*use_number)), name)
             };
             names.map(weigh_entry).peekable()
         };

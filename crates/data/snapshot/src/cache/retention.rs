@@ -1,6 +1,7 @@
 //! Telling the cache which files the next restores will read. See `journal/cache-retention.md`.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,10 @@ const PREDICTED_AGE_FACTOR: u32 = 8;
 const RESIDENT_AGE: Duration = Duration::from_secs(1200);
 /// Divides that age for a predicted pack, which a migration reads first.
 const RESIDENT_PREDICTED_DIVISOR: u32 = 3;
+/// A read-back that lasts this long shows that the store cannot replace the evicted resident packs in time.
+const SLOW_READ_BACK_TIME: Duration = Duration::from_secs(12);
+/// How long resident packs then stay.
+const RESIDENT_HOLD_TIME: Duration = Duration::from_secs(60);
 /// The scrub keeps this percentage of the capacity free, or filled with unpinned files that are evicted next.
 const HEADROOM_PERCENT: u64 = 12;
 /// A cache whose next evictions include a session that was saved within this has a shortage, for this long.
@@ -60,11 +65,13 @@ impl Rank {
     }
 
     /// Returns a key by which the greatest file is evicted first. `age` is the time since the file's last use.
-    pub(super) fn weigh_age(self, age: Duration) -> (bool, Duration) {
+    /// With `holds_resident`, a resident pack counts as just used.
+    pub(super) fn weigh_age(self, age: Duration, holds_resident: bool) -> (bool, Duration) {
         // The scrub of a pinned pack doubles the downloads that its eviction costs.
         let resident_age = RESIDENT_AGE / (1 + u32::from(self.has_durable_pin));
         match (self.retention, self.is_resident) {
             (Retention::Superseded, _) => (true, age),
+            (_, true) if holds_resident => (false, Duration::ZERO),
             (Retention::Ordinary, true) => (false, resident_age),
             (Retention::Predicted, true) => (false, resident_age / RESIDENT_PREDICTED_DIVISOR),
             (Retention::Ordinary, false) => (false, age),
@@ -151,6 +158,15 @@ impl ObjectCache {
         let saved_at = index.find_latest_saved_victim(self.compute_headroom_start());
         if saved_at.is_some_and(|time| now - time < SHORTAGE_DURATION) {
             *self.shortage_end.lock() = now + SHORTAGE_DURATION;
+        }
+    }
+
+    /// Stops the eviction of resident packs once a read-back has lasted [`SLOW_READ_BACK_TIME`], because it
+    /// would lengthen the next ones, and each holds a slot. Run it beside the read-back. It never completes.
+    pub(crate) async fn watch_read_back(&self) -> Infallible {
+        loop {
+            self.runtime.sleep(SLOW_READ_BACK_TIME).await;
+            self.index.lock().resident_hold_end = self.runtime.now() + RESIDENT_HOLD_TIME;
         }
     }
 
