@@ -48,6 +48,17 @@ fn built_in_scenarios_have_the_full_size() {
 }
 
 #[test]
+fn scenarios_of_slow_resources_are_valid() {
+    for text in [
+        include_str!("../scenarios/slow/disks.toml"),
+        include_str!("../scenarios/slow/link.toml"),
+        include_str!("../scenarios/slow/uploads.toml"),
+    ] {
+        text.parse::<Scenario>().unwrap();
+    }
+}
+
+#[test]
 fn built_in_scenarios_bound_their_misses_and_cold_resumes() {
     for (name, text) in BUILT_IN_SCENARIOS {
         let document: Table = text.parse().unwrap();
