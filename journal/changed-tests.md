@@ -36,6 +36,9 @@ A model that wrote none of the changes checked each modified or deleted line of 
 | 23 further expected failures | New cases of open bugs | | No passing case became an expected failure |
 | `two_fast_rounds_set_the_baseline` | The slowdown lasts three rounds instead of one, and the size falls to 3.2 instead of 4 | A moderate slowdown must now last | Not yet checked independently. The bounds of `io_scheduler.rs` on a resume's delay are unchanged. |
 | `engine/cache.rs` | `list_due_pins` and `scrub_pin` take a `PinSelection` | Changed interface | Not yet checked independently. The assertions are unchanged. |
+| `overloaded_or_silent_last_host_is_avoided` | Replaced by `last_host_is_avoided_only_if_it_is_full_or_silent`. Two tests of rollbacks report the restore from the last host. | A session no longer leaves its cache for balance | Not yet checked |
+| Three drain tests of `orderings/migrations.rs` | Match `Departing { is_busy: …` without the closing brace | The event has more fields | Not yet checked |
+| `shutdown_continues_after_a_restore_has_fenced_the_agent` | Accepts `active` on the other host as well as `idle`, and still verifies the unsaved write | It failed 5 of 18 runs: a shutdown migrates the VM if the other host has registered again first | Not yet checked |
 
 ## After this check
 
@@ -49,6 +52,3 @@ The odd import seeds without expiry now set all replicas' clocks back by a day b
 `test_exec_and_shell_pass_input_output_and_exit_codes` expected a terminal for a piped `session shell`, which [truncated long lines](bugs/shell-truncates-long-input-line.md). It now makes that assertion with a terminal as the input, and also checks the piped shell's exact output. No other model has checked this change.
 
 `load_is_not_promoted_during_the_faults_of_a_first_answer` compared downloaded bytes, which changed with the bulk window. Its replacement, `load_is_promoted_after_the_faults_of_a_first_answer_and_during_those_of_a_scan`, counts the promotions themselves.
-| `overloaded_or_silent_last_host_is_avoided` | Replaced by `last_host_is_avoided_only_if_it_is_full_or_silent`. Two tests of rollbacks report the restore from the last host. | A session no longer leaves its cache for balance | Not yet checked |
-| Three drain tests of `orderings/migrations.rs` | Match `Departing { is_busy: …` without the closing brace | The event has more fields | Not yet checked |
-| `shutdown_continues_after_a_restore_has_fenced_the_agent` | Accepts `active` on the other host as well as `idle`, and still verifies the unsaved write | It failed 5 of 18 runs: a shutdown migrates the VM if the other host has registered again first | Not yet checked |

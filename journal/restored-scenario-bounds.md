@@ -73,3 +73,18 @@ read-back of a pack up to 16 connections for one slot of the window. One connect
 The full size allowed 300 missed resumes and 400 missed requests, for a measured 58 to 77 and 42 to 44. It now allows 130 and 90.
 Release 9804ebf allowed 0.75 s in an interval of the reduced size. As a cap that passed 19 seeds, and then failed 2 of seeds 100 to 113, with 0.81 and 0.93 s.
 So the cap stays at 1.2 s, and the bound of 0.5 s stays an expected failure.
+
+## Lowering the caps of the rolls
+
+Reduced sizes on 92f8da44. No scenario had bounded peer resumes since they left the cold class; these two, `hosts-return-empty` and `combined` now do.
+
+| Measure | Seeds | Measured, s | Cap before; now, s |
+|---|---|---|---|
+| `fleet-roll`: eviction p99 | 0 to 3 | 28 to 43 | 340; 70 |
+| Cold p99 | | 0.28 to 0.32 | 0.5; the bound of 0.4 |
+| Peer p99 | | 0.28 to 0.30 | None; 0.4 |
+| `fleet-roll-migrating`: the drain | 0 to 2 | 34 to 63 | 150; 100 |
+| Peer p99 | | 0.28 to 0.29 | None; 0.4 |
+
+`combined` fails the cold bound of 3 s for peers, which is an expected failure: with seed 0, one return spans 2 s of lost replies and takes 3.04 s.
+The caps of the full sizes stay until those have run to their end.

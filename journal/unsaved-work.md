@@ -47,7 +47,12 @@ Those are the figures of 0cb8704b's schedule. The present schedule, ranking and 
 | `fleet-roll-migrating` | 159 → 163 | 23.0 → 25.7 | 25.1 → 27.2 | 0.27 → 0.27 | 0 |
 | `fleet-roll-congested` | 295 → 297 | 3,674 → 3,702 | 3,679 → 3,703 | 60 → 60 | 235 → 218 |
 
-In the last, the p99 of cached resumes went from 0.27 s to 59 s. A guest that rewrites one set of pages continuously uploads it half again as often as before.
+The apparent regressions of that seed were single samples. In the congested roll, whose checkpoints are off, the p99 of cached resumes went from 0.27 s to 59 s. That class has 0 to 3 samples, and
+a fifth of all returns wait over a minute for a slot. With seeds 0 to 2 such a wait fell among the peer resumes instead, in both builds: 38, 55 and 49 s in 0cb8704b, and 60, 30 and 50 s in 6fcb6894.
+The idle wave ends with its slowest eviction: after 12.1, 15.9, 12.2 and 11.6 s in 0cb8704b, and 26.2, 11.7, 12.2 and 11.7 s in 6fcb6894 (seeds 0 to 3). The 26.2 s were one read-back on the host
+that every preloaded session names as its last. With the later bulk window, seed 0 takes 12.1 s again.
+
+A guest that rewrites one set of pages continuously uploads it half again as often as before.
 The scenarios begin with all VMs dirty, which saturates the store for minutes, and no schedule meets the bound then.
 
 ## Ranking

@@ -10,4 +10,4 @@ Found by a model that tested the fixes of migrations on real processes.
 
 **Cost.** One commit. Without a quorum an empty host waits 5 s, and then exits unannounced: it has nothing to lose.
 
-**Test.** `migration/empty_host_shutdown_is_not_announced`.
+**Test.** `migration/empty_host_shutdown_is_not_announced`: 6 of 30 shutdowns were unannounced before, and none after.
