@@ -1,4 +1,4 @@
-//! Telling the cache while a VM holds the pages of its session's packs. See `journal/cache-retention.md`.
+//! Telling the cache while a VM holds the pages of its session's packs. See `journal/running-vms-in-the-cache.md`.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

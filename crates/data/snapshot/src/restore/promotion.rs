@@ -1,7 +1,7 @@
 //! Deciding when a VM's background load moves to the elevated queue.
 //!
 //! An elevated load fills the host's link, which triples the time of a fault. That pays for a guest that
-//! scans its data, but a first answer ends after a few faults. See `journal/cache-retention.md`.
+//! scans its data, but a first answer ends after a few faults. See `journal/running-vms-in-the-cache.md`.
 
 use std::pin::pin;
 use std::time::Duration;
