@@ -237,7 +237,7 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
     });
     futures::join!(
         controllers::rules::upgrade_rules(&node),
-        controllers::availability::track_availability(&node, &engine),
+        controllers::expiry::availability::track_availability(&node, &engine),
         controllers::expiry::expire_sessions(&node),
         store_binding::follow_store_id(&node, &engines),
         store_binding::maintain_store_binding(&node, &engine),

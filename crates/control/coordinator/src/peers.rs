@@ -17,9 +17,9 @@ use sandplane_protocol::require_token;
 use sandplane_protocol::rpc::{Message, Rpc, RpcError};
 
 use crate::controllers::archive::exchange::ExchangeArchiveEnd;
-use crate::controllers::availability::GetAvailability;
 use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::expiry::GetWallTime;
+use crate::controllers::expiry::availability::GetAvailability;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::joint_restart::GetComparisonStage;

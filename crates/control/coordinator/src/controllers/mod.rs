@@ -4,7 +4,6 @@
 //! [`crate::gate::RecoveryGate`] whether they can trust it.
 
 pub(crate) mod archive;
-pub(crate) mod availability;
 pub(crate) mod collection;
 pub(crate) mod expiry;
 pub(crate) mod leases;

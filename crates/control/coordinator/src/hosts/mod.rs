@@ -13,6 +13,7 @@ mod requests;
 mod roots;
 mod stream;
 mod table;
+pub(crate) mod url_probe;
 pub(crate) mod verification;
 
 use std::sync::Arc;

@@ -14,8 +14,8 @@ use sandplane_lifecycle::{
 };
 use sandplane_testpoint::record_coverage;
 
-use crate::controllers::availability::can_resume_sessions;
-use crate::controllers::placement::reachability::{MAX_BATCH_LENGTH, send_health_request};
+use super::availability::can_resume_sessions;
+use crate::hosts::url_probe::{MAX_BATCH_LENGTH, send_health_request};
 use crate::node::Node;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);

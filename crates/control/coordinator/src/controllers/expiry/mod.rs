@@ -1,8 +1,9 @@
 //! As the leader, starts the retention of idle sessions and deletes those that have expired.
 //!
-//! A deletion needs evidence that clients could have used the session (R42): [`super::availability`] has that of
+//! A deletion needs evidence that clients could have used the session (R42): [`availability`] has that of
 //! the cluster, and [`host_urls`] that of the session's host.
 
+pub(crate) mod availability;
 mod host_urls;
 mod legacy_marks;
 mod postponement;

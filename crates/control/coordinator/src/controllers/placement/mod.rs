@@ -4,7 +4,7 @@
 
 mod health;
 mod moves;
-pub(crate) mod reachability;
+mod reachability;
 pub(crate) mod relay;
 mod search;
 

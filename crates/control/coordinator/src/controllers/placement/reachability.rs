@@ -6,18 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sandplane_lifecycle::{Host, HostHealth, LeaseState};
-use sandplane_protocol::node::VerifyHost;
 use sandplane_protocol::rpc::RpcError;
 use sandplane_runtime::TransportError;
-use sandplane_scheduler::health::{NO_ANSWER, PROBE_TIMEOUT};
+use sandplane_scheduler::health::NO_ANSWER;
 
 use super::Observer;
-use crate::handle::ClusterHandle;
-use crate::hosts::get_identity;
+use crate::hosts::url_probe::{MAX_BATCH_LENGTH, send_health_request};
 
 const BATCH_INTERVAL: Duration = Duration::from_secs(10);
-/// Limits the TLS handshakes of the leader. A larger fleet takes several intervals.
-pub(crate) const MAX_BATCH_LENGTH: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -76,15 +72,4 @@ async fn check_url(observer: &Observer<'_>, host: &Host) -> Result<(), RpcError>
         observer.cluster.runtime.sleep(RETRY_DELAY).await;
     }
     send_health_request(observer.cluster, host).await
-}
-
-/// Fails unless the agent of `host` answers at its URL.
-pub(crate) async fn send_health_request(
-    cluster: &ClusterHandle,
-    host: &Host,
-) -> Result<(), RpcError> {
-    let recipient = cluster.read(|state| get_identity(state, host))?;
-    let request = VerifyHost { recipient, checks_write_access: false };
-    let client = cluster.create_host_client(host.id());
-    client.call_and_close(host.url(), &request, PROBE_TIMEOUT).await.map(drop)
 }

@@ -51,12 +51,12 @@ impl Availability {
     }
 
     /// Returns how long the cluster has served since its latest outage.
-    pub(crate) fn get_duration(&self, now: Instant) -> Duration {
+    pub(super) fn get_duration(&self, now: Instant) -> Duration {
         self.get_period(now).map(|period| period.duration).unwrap_or_default()
     }
 
     /// Returns whether the cluster serves, and clients have had time to repeat what an interruption has failed.
-    pub(crate) fn is_steady(&self, now: Instant) -> bool {
+    pub(super) fn is_steady(&self, now: Instant) -> bool {
         self.steady_checks.lock().is_some_and(|(first, latest)| {
             latest - first >= MIN_OUTAGE_DURATION && now.max(latest) - latest <= MAX_CHECK_GAP
         })
@@ -88,7 +88,7 @@ impl PeerQuery for GetAvailability {
 }
 
 /// Returns whether a resume can use `host`, once it has room.
-pub(crate) fn can_resume_sessions(host: &Host) -> bool {
+pub(super) fn can_resume_sessions(host: &Host) -> bool {
     host.state() == HostState::Ready && host.faults().is_empty()
 }
 
