@@ -39,6 +39,7 @@ A model that wrote none of the changes checked each modified or deleted line of 
 | `overloaded_or_silent_last_host_is_avoided` | Replaced by `last_host_is_avoided_only_if_it_is_full_or_silent`. Two tests of rollbacks report the restore from the last host. | A session no longer leaves its cache for balance | Not yet checked |
 | Three drain tests of `orderings/migrations.rs` | Match `Departing { is_busy: …` without the closing brace | The event has more fields | Not yet checked |
 | `shutdown_continues_after_a_restore_has_fenced_the_agent` | Accepts `active` on the other host as well as `idle`, and still verifies the unsaved write | It failed 5 of 18 runs: a shutdown migrates the VM if the other host has registered again first | Not yet checked |
+| `fine_pages_agree_with_real_pages_on_a_partly_cached_session` | An ordinary test instead of an expected failure with a ratio of 1.0 to 1.5 | The [ratio is 0.91](bugs/fine-pages-overstate-partly-cached-returns.md#the-medians-agree-again) | Not yet checked. The tolerance of 20%, the workload and the seed are unchanged. |
 
 ## After this check
 

@@ -55,15 +55,10 @@ fn run_with_both_page_sizes(resident_size: &str, host_count: u32) -> [RunReport;
     })
 }
 
-/// A known issue; see journal/bugs/fine-pages-overstate-partly-cached-returns.md.
 #[test]
-#[should_panic(expected = "changing_resume_p50_seconds is")]
 fn fine_pages_agree_with_real_pages_on_a_partly_cached_session() {
     let [real, fine] = run_with_both_page_sizes("48MiB", 2);
     assert_agreement("cold_resume_p50_seconds", &fine, &real);
-    let [real_seconds, fine_seconds] =
-        [&real, &fine].map(|report| report.measurements["changing_resume_p50_seconds"]);
-    assert!((1.0..1.5).contains(&(fine_seconds / real_seconds)), "the known error has changed");
     assert_agreement("changing_resume_p50_seconds", &fine, &real);
 }
 
