@@ -33,7 +33,7 @@ async fn scrub_for_space(host: &Host) {
     loop {
         let is_urgent = host.engine.is_scrub_behind() && has_room_for_evictions(host);
         let selection = if is_urgent { PinSelection::UrgentSpace } else { PinSelection::Space };
-        if !scrub_batch(host, &selection).await {
+        if !scrub_batch(host, selection).await {
             host.runtime.sleep(MIN_SEARCH_INTERVAL).await;
             host.runtime.timeout(POLL_INTERVAL, host.engine.wait_for_cache_eviction()).await.ok();
         }
@@ -57,25 +57,21 @@ fn has_room_for_evictions(host: &Host) -> bool {
 
 async fn scrub_due_pins(host: &Host) {
     loop {
-        let selection = match (update_pin_status(host), host.is_draining.load(Ordering::Relaxed)) {
-            (_, false) => PinSelection::Due,
-            (false, true) => {
-                PinSelection::Idle(host.state.lock().vms.keys().map(|it| it.0.clone()).collect())
-            }
-            (true, true) => PinSelection::All,
-        };
-        if !scrub_batch(host, &selection).await {
+        // While a VM remains, its eviction can pin the same packs again.
+        let is_empty_drain = update_pin_status(host) && host.is_draining.load(Ordering::Relaxed);
+        let selection = if is_empty_drain { PinSelection::All } else { PinSelection::Due };
+        if !scrub_batch(host, selection).await {
             host.runtime.timeout(POLL_INTERVAL, host.scrub_signal.notified()).await.ok();
         }
     }
 }
 
 /// Scrubs some pins of `selection`, and returns whether there were any.
-async fn scrub_batch(host: &Host, selection: &PinSelection) -> bool {
+async fn scrub_batch(host: &Host, selection: PinSelection) -> bool {
     let (concurrency, batch_factor) = match selection {
         PinSelection::Due => (BACKGROUND_CONCURRENCY, BATCH_FACTOR),
         PinSelection::All => (URGENT_CONCURRENCY, BATCH_FACTOR),
-        _ => (URGENT_CONCURRENCY, SHORT_BATCH_FACTOR),
+        PinSelection::Space | PinSelection::UrgentSpace => (URGENT_CONCURRENCY, SHORT_BATCH_FACTOR),
     };
     let pins = match host.engine.has_passed_challenge() {
         true => host.engine.list_due_pins(selection, batch_factor * concurrency),
@@ -117,7 +113,7 @@ pub(crate) fn update_pin_status(host: &Host) -> bool {
 async fn scrub_pin(
     host: &Host,
     pin: DurablePin,
-    selection: &PinSelection,
+    selection: PinSelection,
 ) -> Result<(), RepairError> {
     host.engine.scrub_pin(&pin, selection, |writer| find_roots(host, writer).boxed()).await
 }

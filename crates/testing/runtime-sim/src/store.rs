@@ -33,6 +33,8 @@ pub struct StoreConfig {
     pub stall_timeout: Duration,
     /// Unused connections that each client keeps established, and replaces as it takes them.
     pub spare_connections: usize,
+    /// Each GET body's connection is slower than the profile's by a uniformly random percentage up to this.
+    pub connection_slowdown_percent: u32,
 }
 
 impl Default for StoreConfig {
@@ -42,6 +44,7 @@ impl Default for StoreConfig {
             list_page_size: 1000,
             stall_timeout: Duration::from_secs(10),
             spare_connections: DEFAULT_SPARE_CONNECTIONS,
+            connection_slowdown_percent: 0,
         }
     }
 }

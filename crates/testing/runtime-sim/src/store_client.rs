@@ -62,6 +62,17 @@ impl StoreClient {
         self.store.0.cost_model.lock()(transfer)
     }
 
+    /// Returns the least time of a GET body with `cost`, if connections are uneven.
+    fn draw_body_duration(&self, cost: TransferCost) -> Option<Duration> {
+        let max_percent =
+            Some(self.store.0.config.connection_slowdown_percent).filter(|it| *it > 0)?;
+        let bandwidth = self.store.0.model.get_profile().connection_bandwidth?.0;
+        let percent =
+            100.0 + f64::from(self.store.0.state.lock().rng.random_range(0..=max_percent));
+        let connection_bytes = cost.byte_count / u64::from(cost.connection_count.get());
+        Some(Duration::from_secs_f64(connection_bytes as f64 / bandwidth as f64 * percent / 100.0))
+    }
+
     /// Moves a body through both links, and decides whether the request succeeds.
     async fn transfer(
         &self,
@@ -252,10 +263,16 @@ impl ObjectStore for StoreClient {
         self.store.0.executor.sleep(cost.delay).await;
         let (client, key) = (self.clone(), key.to_owned());
         Ok(Box::pin(async move {
-            client
-                .transfer(&key, [&client.inbound, client.store.0.model.download_link()], cost)
-                .await
-                .inspect_err(|_| record_failure(&client))?;
+            let transfer = client.transfer(
+                &key,
+                [&client.inbound, client.store.0.model.download_link()],
+                cost,
+            );
+            let result = match client.draw_body_duration(cost) {
+                Some(time) => future::join(transfer, client.store.0.executor.sleep(time)).await.0,
+                None => transfer.await,
+            };
+            result.inspect_err(|_| record_failure(&client))?;
             client.store.record_read_if_damaged(&client.machine, &key);
             connection.release();
             let result = client.damage_read(data.clone(), is_ranged);

@@ -286,11 +286,12 @@ impl ObjectCache {
         current.is_some_and(|current| current.number == pin.number)
     }
 
-    /// Returns up to `max_count` of the pins whose files the cache will evict next. After those come the pins
-    /// that exceed the scrub's share of the disk, the least recently renewed first. It omits each pin whose
-    /// key `is_own` rejects, or that [`Self::list_due_pins`] schedules.
+    /// Returns up to `max_count` of the pins whose files the cache will evict next, in its headroom or in
+    /// `min_headroom_bytes`. After those come the pins that exceed the scrub's share of the disk, the least recently
+    /// renewed first. It omits each pin whose key `is_own` rejects, or that [`Self::list_due_pins`] schedules.
     pub(crate) fn list_pins_for_space(
         &self,
+        min_headroom_bytes: u64,
         max_count: usize,
         is_own: impl Fn(&str) -> bool,
     ) -> Vec<DurablePin> {
@@ -301,7 +302,8 @@ impl ObjectCache {
         if index.get_pinned_bytes() <= requested_limit {
             self.pinned_limit_bytes.store(u64::MAX, Ordering::Relaxed);
         }
-        let mut pins = index.list_pinned_victims(self.compute_headroom_start());
+        let start_bytes = self.capacity_bytes - min_headroom_bytes.min(self.capacity_bytes / 2);
+        let mut pins = index.list_pinned_victims(start_bytes.min(self.compute_headroom_start()));
         pins.retain(|pin| is_own(&pin.key));
         let victim_bytes: u64 = pins.iter().map(|pin| pin.length).sum();
         let mut excess_bytes = index
@@ -322,11 +324,11 @@ impl ObjectCache {
         pins.into_iter().filter(|pin| pin.due_at.is_none()).take(max_count).cloned().collect()
     }
 
-    /// Returns up to `max_count` of the pins that have reached `get_max_age` of their key, or are due after
+    /// Returns up to `max_count` of the pins that have reached `max_age`, or are due after
     /// damage or a failed scrub, the least recently renewed first. It omits each pin whose key `is_own` rejects.
     pub(crate) fn list_due_pins(
         &self,
-        get_max_age: impl Fn(&str) -> Duration,
+        max_age: Duration,
         max_count: usize,
         is_own: impl Fn(&str) -> bool,
     ) -> Vec<DurablePin> {
@@ -334,7 +336,7 @@ impl ObjectCache {
         let is_due = |pin: &&DurablePin| match pin.due_at {
             _ if !is_own(&pin.key) => false,
             Some(time) => time <= now,
-            None => now - pin.created_at >= get_max_age(&pin.key).saturating_sub(pin.inherited_age),
+            None => now - pin.created_at >= max_age.saturating_sub(pin.inherited_age),
         };
         let mut pins: Vec<_> = index.list_durable_pins().filter(is_due).collect();
         pins.sort_unstable_by_key(|pin| pin.number);

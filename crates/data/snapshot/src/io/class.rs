@@ -11,10 +11,12 @@ pub(crate) enum IoClass {
     Predicted,
     /// Work without which an upload cannot end. Its PUTs have their own scheduler.
     Upload,
-    /// The scrub of pins whose space the cache needs. Behind it, the cache evicts recent files instead.
-    Scrub,
+    /// A scrub that is behind the cache's evictions, which then take recent files instead.
+    UrgentScrub,
     /// A read-back, for which a VM keeps its slot.
     ReadBack,
+    /// The scrub of pins whose space the cache will need.
+    Scrub,
     /// The rest of a session's pages.
     Session,
     /// The copy of a template in the cache.
@@ -39,7 +41,12 @@ impl IoClass {
     pub(crate) fn is_bulk(self) -> bool {
         matches!(
             self,
-            Self::Predicted | Self::Scrub | Self::ReadBack | Self::Session | Self::Template
+            Self::Predicted
+                | Self::UrgentScrub
+                | Self::Scrub
+                | Self::ReadBack
+                | Self::Session
+                | Self::Template
         )
     }
 }

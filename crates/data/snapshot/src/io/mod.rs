@@ -92,6 +92,7 @@ impl IoScheduler {
         let budget = match class {
             IoClass::Fault | IoClass::WorkingSet | IoClass::Maintenance => &self.restore_budget,
             IoClass::Predicted
+            | IoClass::UrgentScrub
             | IoClass::Scrub
             | IoClass::ReadBack
             | IoClass::Session

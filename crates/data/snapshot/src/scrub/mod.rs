@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sandplane_lifecycle::{SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{SnapshotOrigin, SnapshotRef};
 use sandplane_runtime::{CpuWork, StoreError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
@@ -22,22 +22,22 @@ use crate::{DurablePin, SnapshotEngine, StallError, format_cache_file_name};
 
 /// An object whose reads have failed this often while the store answered is stored again.
 const MAX_FAILED_READS: u32 = 3;
+/// An urgent scrub frees at least this many packs, because each queued read of it precedes only one read-back.
+const MIN_URGENT_PACK_COUNT: u64 = 10;
 
 /// The snapshots that keep the objects of one session or template. `None`: any object may be needed.
 pub type ObjectRoots = Option<Vec<SnapshotRef>>;
 
 /// Which pins a scrub reads.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinSelection {
     /// Those whose space the cache or the disk needs.
     Space,
-    /// The same, ahead of the read-backs for which a client waits.
+    /// The same, ahead of all read-backs.
     UrgentSpace,
     /// Those that are old, or due after damage or a failed scrub.
     Due,
-    /// In a drain, also those of every other session than these, whose VMs can pin their packs again.
-    Idle(BTreeSet<SessionId>),
-    /// All, once a draining host has no VM.
+    /// All, once a draining host has no VM. Before that, the scrub would delay the VMs on a full store.
     All,
 }
 
@@ -114,27 +114,21 @@ impl SnapshotEngine {
     }
 
     /// Returns up to `max_count` of this cluster's pins in `selection`.
-    pub fn list_due_pins(&self, selection: &PinSelection, max_count: usize) -> Vec<DurablePin> {
+    pub fn list_due_pins(&self, selection: PinSelection, max_count: usize) -> Vec<DurablePin> {
         let Shared { cache: Some(cache), config, keys, .. } = &*self.shared else {
             return Vec::new();
         };
         let is_own = |key: &str| key.split('/').nth(1) == Some(keys.cluster.as_str());
-        let is_drained = |key: &str| match selection {
-            PinSelection::Space | PinSelection::UrgentSpace | PinSelection::Due => false,
-            PinSelection::Idle(busy_sessions) => keys
-                .parse_origin(key)
-                .is_some_and(|it| it.get_session().is_some_and(|id| !busy_sessions.contains(id))),
-            PinSelection::All => true,
-        };
-        let get_max_age = |key: &str| match is_drained(key) || !config.pins_packs {
-            true => Duration::ZERO,
-            false => config.max_pin_age,
-        };
+        let urgent_bytes = MIN_URGENT_PACK_COUNT * u64::from(config.pack_bytes);
         match selection {
-            PinSelection::Space | PinSelection::UrgentSpace => {
-                cache.list_pins_for_space(max_count, is_own)
+            PinSelection::Space => cache.list_pins_for_space(0, max_count, is_own),
+            PinSelection::UrgentSpace => cache.list_pins_for_space(urgent_bytes, max_count, is_own),
+            PinSelection::Due if config.pins_packs => {
+                cache.list_due_pins(config.max_pin_age, max_count, is_own)
             }
-            _ => cache.list_due_pins(get_max_age, max_count, is_own),
+            PinSelection::Due | PinSelection::All => {
+                cache.list_due_pins(Duration::ZERO, max_count, is_own)
+            }
         }
     }
 
@@ -143,7 +137,7 @@ impl SnapshotEngine {
     pub async fn scrub_pin<F: Future<Output = Result<ObjectRoots, RepairError>>>(
         &self,
         pin: &DurablePin,
-        selection: &PinSelection,
+        selection: PinSelection,
         find_roots: impl Fn(SnapshotOrigin) -> F,
     ) -> Result<(), RepairError> {
         let Some(cache) = self.shared.cache.as_ref().filter(|it| it.is_pin_current(pin)) else {
@@ -152,10 +146,11 @@ impl SnapshotEngine {
         let mut operation = Operation::new(&self.shared);
         // Also in a drain it yields to congestion, because other hosts' frozen VMs wait for read-backs.
         operation.class = match selection {
-            PinSelection::Space | PinSelection::UrgentSpace | PinSelection::All => IoClass::Scrub,
-            PinSelection::Due | PinSelection::Idle(_) => IoClass::Template,
+            PinSelection::UrgentSpace => IoClass::UrgentScrub,
+            PinSelection::Space | PinSelection::All => IoClass::Scrub,
+            PinSelection::Due => IoClass::Template,
         };
-        if *selection == PinSelection::UrgentSpace {
+        if selection == PinSelection::UrgentSpace {
             record_coverage("scrub_promoted");
             operation.promotion.set();
         }

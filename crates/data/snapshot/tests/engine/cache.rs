@@ -263,12 +263,12 @@ fn other_cluster_neither_scrubs_nor_erases_the_files_of_a_session_with_the_same_
         let session = host.save_and_pin_session("alice").await;
         let engine = host.restart_engine("green").await;
         assert_eq!(engine.list_cached_sessions(), []);
-        assert!(engine.list_due_pins(&PinSelection::All, 100).is_empty());
+        assert!(engine.list_due_pins(PinSelection::All, 100).is_empty());
         engine.erase_cached_sessions(std::slice::from_ref(&session.name)).await;
         assert_eq!(host.disk.count_files(&session), 5);
         assert!(engine.may_have_pins());
         assert_eq!(
-            host.restart_engine("blue").await.list_due_pins(&PinSelection::All, 100).len(),
+            host.restart_engine("blue").await.list_due_pins(PinSelection::All, 100).len(),
             4
         );
     });
@@ -299,8 +299,8 @@ fn scrub_sends_one_request_for_each_intact_pack() {
         engine.write_challenge(1).await.unwrap();
         assert!(engine.answer_challenge(1).await.unwrap());
         let request_count = engine.stats().requests;
-        for pin in engine.list_due_pins(&PinSelection::All, 100) {
-            engine.scrub_pin(&pin, &PinSelection::All, |_| async { Ok(None) }).await.unwrap();
+        for pin in engine.list_due_pins(PinSelection::All, 100) {
+            engine.scrub_pin(&pin, PinSelection::All, |_| async { Ok(None) }).await.unwrap();
         }
         assert_eq!((engine.stats().requests - request_count, engine.get_pinned_bytes()), (4, 0));
     });
@@ -536,11 +536,11 @@ fn scrub_reads_only_the_pins_that_the_cache_will_evict_next() {
             host.save_and_pin_session(name).await;
         }
         assert!(engine.get_pinned_bytes() > host.cache.get_capacity_bytes() * 2 / 3);
-        assert!(engine.list_due_pins(&PinSelection::Space, 100).is_empty());
+        assert!(engine.list_due_pins(PinSelection::Space, 100).is_empty());
 
         host.save_session("e").await;
         host.cache.mark_superseded(&["c".parse().unwrap()]);
-        let pins = engine.list_due_pins(&PinSelection::Space, 100);
+        let pins = engine.list_due_pins(PinSelection::Space, 100);
         assert!((1..=4).contains(&pins.len()), "{pins:?}");
         assert!(pins.iter().all(|pin| format!("{pin:?}").contains("/sessions/c/")), "{pins:?}");
     });
@@ -585,11 +585,11 @@ fn read_back_caches_its_downloads_and_pins_none() {
 fn scrub_does_not_read_a_pin_that_an_eviction_has_renewed_since_the_listing() {
     run_cache_test(async |host| {
         let (engine, session) = (&host.fixture.engine, host.save_and_pin_session("a").await);
-        let pins = engine.list_due_pins(&PinSelection::All, 100);
+        let pins = engine.list_due_pins(PinSelection::All, 100);
         host.read_back_session(&session).await;
         let (request_count, pinned_bytes) = (engine.stats().requests, engine.get_pinned_bytes());
         for pin in &pins {
-            engine.scrub_pin(pin, &PinSelection::All, |_| async { Ok(None) }).await.unwrap();
+            engine.scrub_pin(pin, PinSelection::All, |_| async { Ok(None) }).await.unwrap();
         }
         assert_eq!((pins.len(), engine.stats().requests), (4, request_count));
         assert_eq!(engine.get_pinned_bytes(), pinned_bytes);
@@ -597,13 +597,17 @@ fn scrub_does_not_read_a_pin_that_an_eviction_has_renewed_since_the_listing() {
 }
 
 #[test]
-fn drain_scrubs_only_the_sessions_without_a_vm_until_the_host_is_empty() {
-    run_cache_test(async |host| {
-        let session = host.save_and_pin_session("running").await;
-        host.save_and_pin_session("idle").await;
-        let pins =
-            host.fixture.engine.list_due_pins(&PinSelection::Idle([session.name].into()), 100);
-        assert_eq!(pins.len(), 4);
-        assert!(pins.iter().all(|pin| format!("{pin:?}").contains("/sessions/idle/")), "{pins:?}");
+fn urgent_scrub_frees_up_to_half_of_a_small_cache() {
+    run_test_with_capacity(measure_session_bytes() * 4 + 100, async |host| {
+        let engine = &host.fixture.engine;
+        for name in ["a", "b", "c"] {
+            host.save_and_pin_session(name).await;
+        }
+        assert!(!engine.is_scrub_behind());
+        host.save_session("d").await;
+        assert!(engine.is_scrub_behind());
+        let count_pins = |selection| engine.list_due_pins(selection, 100).len();
+        let counts = [PinSelection::Space, PinSelection::UrgentSpace].map(count_pins);
+        assert!(counts[0] <= 3 && (7..=9).contains(&counts[1]), "{counts:?}");
     });
 }

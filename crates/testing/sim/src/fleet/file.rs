@@ -43,6 +43,8 @@ pub(super) struct Settings {
     pub(super) migrate_on_drain: bool,
     /// See [`EngineConfig::hedge_percent`].
     pub(super) hedge_percent: u32,
+    /// See [`StoreConfig::connection_slowdown_percent`](sandplane_runtime_sim::StoreConfig).
+    pub(super) connection_slowdown_percent: u32,
     /// See [`CoordinatorConfig::max_requests`](sandplane_coordinator::CoordinatorConfig).
     pub(super) max_requests: NonZeroU32,
     pub(super) sweep_interval: Time,
@@ -70,6 +72,7 @@ impl Default for Settings {
             restore_mode: RestoreMode::default(),
             migrate_on_drain: false,
             hedge_percent: EngineConfig::default().hedge_percent,
+            connection_slowdown_percent: 0,
             max_requests: const { NonZeroU32::new(DEFAULT_MAX_REQUESTS as u32).unwrap() },
             sweep_interval: Time(Duration::from_secs(3600)),
             max_late_delay: Time(Duration::from_secs(10)),

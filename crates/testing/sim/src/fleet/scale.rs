@@ -141,7 +141,10 @@ impl<'a> Scale<'a> {
                 cancel_probability: 1.0,
                 ..NetworkConfig::default()
             },
-            store: StoreConfig::default(),
+            store: StoreConfig {
+                connection_slowdown_percent: settings.connection_slowdown_percent,
+                ..StoreConfig::default()
+            },
             ..defaults
         }
     }

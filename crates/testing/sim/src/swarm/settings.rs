@@ -271,6 +271,7 @@ fn generate_store(rng: &mut ChaCha8Rng) -> StoreConfig {
     };
     StoreConfig {
         spare_connections: 0,
+        connection_slowdown_percent: 0,
         profile,
         list_page_size: rng.draw_one(&[2, 7, 1000]),
         stall_timeout: rng.draw_millis(500..=10_000),
