@@ -24,18 +24,18 @@ At first even the ordinary scrub preceded the read-backs of idle evictions. On 1
 
 ## Recovery
 
-[`overload.toml`](../workloads/resume/overload.toml), simulated, seeds 0 to 3, with connections of 68 to 170 MB/s. *Before* has the former window, priorities and polling, and read-backs that cache nothing, in the same build.
+[`overload.toml`](../workloads/resume/overload.toml), simulated, seeds 0 to 2, with connections of 68 to 170 MB/s. *Before* has the former window, priorities and polling, and read-backs that cache nothing, in a slightly earlier build.
 All 812 returns were served in each run. The last three rows cover 20 to 80 s after the overload.
 
 | | Before | After |
 |---|---|---|
-| p99 of all returns, s | 17 to 23 | 7 to 15 |
-| Returns from the own cache | 98 to 136 | 162 to 170 |
-| Afterwards: p90, ms | 310 to 410 | 210 to 250 |
-| p99, ms | 490 to 740 | 290 to 380 |
-| Downloads, GB | 10.6 to 13.8 | 6.2 to 8.2 |
+| p99 of all returns, s | 16 to 23 | 8 to 11 |
+| Returns from the own cache | 99 to 122 | 141 to 157 |
+| Afterwards: p90, ms | 320 to 360 | 230 to 260 |
+| p99, ms | 530 to 710 | 340 to 380 |
+| Downloads, GB | 10.6 to 12.9 | 6.8 to 7.6 |
 
-At 32 times the reference's rate neither collapses there: the p99 is 0.69 and 0.61 s, with at most 30 and 16 sessions `evicting`. So the simulator is kinder than the machines, on which the window stayed near 1.
+At 32 times the reference's rate neither collapses in a similar scenario: the p99 is 0.69 and 0.61 s, with at most 30 and 16 sessions `evicting`. So the simulator is kinder than the machines, on which the window stayed near 1.
 
 ## Drains
 
