@@ -68,6 +68,6 @@ Rejected by reasoning: holes for obsolete frames, because a pin needs a whole pa
 With caches much smaller than their sessions the p99 hardly moves. A fifth of a changing working set's new pages are anywhere in the sandbox, so a session with only its predicted packs still makes a few sequential faults to the store.
 A p99 at the speed of a cache needs whole sessions in a cache for 99% of the returns. The reference profile's waits have a p99 of 14 h, in which a host evicts 4,400 sessions, or 3 TB.
 
-The packs of running VMs [later gave way](running-vms-in-the-cache.md) to idle sessions.
+Evicting the packs of running VMs first [was tried and removed](running-vms-in-the-cache.md).
 
 Not built: keeping touched frames of sparse packs, which needs holes in files; retention across an agent's restart; handing files to another host before an erasure; a preference for the last host's zone.

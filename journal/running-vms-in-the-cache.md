@@ -1,5 +1,7 @@
 # The packs of running VMs in a full cache
 
+**This policy was removed.** 6a5f5d0e added it, 6898eb50 bounded it, and [the decision](#decision) has the reason. The sections before that describe those commits.
+
 ## Problem
 
 With many VMs and a cache of about the live bytes, [38 to 45% of returns](where-the-time-goes.md) waited for the store, nearly all on their previous host.
@@ -12,7 +14,7 @@ No order among idle sessions can meet the target. Nine tenths of the returns nee
 ## Design
 
 The packs of a running VM leave first, while the alternative is a session of the last 20 minutes. R30 then makes its eviction read them back, and that read now fills the cache. The download moves from a return to an eviction,
-and replaces a miss's download and a scrub. There is no new file and no new format. [The manual](../docs/storage.md#cache) has the rules.
+and replaces a miss's download and a scrub. There is no new file and no new format.
 
 - The VM that was used last loses its packs first, because it is the furthest from its idle timeout. By reasoning, the oldest first would make every VM lose them just before its eviction.
 - Unpinned packs go before pinned ones, which need a scrub too. A pack that was read back is unpinned, so the same packs leave in each period.
@@ -21,7 +23,7 @@ and replaces a miss's download and a scrub. There is no new file and no new form
 ## Gain
 
 Simulated, one host, seed 0, 15 minutes. *Deep* has 18 sessions of the reference's size, and *many* 50 of an eighth. Cells are the returns that read the store, without each session's first, and all downloads.
-[`running-vms.toml`](../workloads/resume/running-vms.toml) is *deep* at a quarter of the size, with bounds that CI checks: 56% and 26 GB before, 4% and 17 GB after.
+[`running-vms.toml`](../workloads/resume/running-vms.toml) is *deep* at a quarter of the size, with the target as an expected failure: 56% and 26 GB before, 4% and 17 GB after.
 
 | Policy, each row with those above | Deep, cache of the live bytes | Many, the same | Many, 1.75 times |
 |---|---|---|---|
@@ -53,6 +55,22 @@ So the rule is now off during a drain, and for a minute after a read-back of 12 
 A threshold of 5 s for 2 minutes raised *deep*'s misses to 25%. The bound was not measured on separate hosts, and it cannot restore packs that have already left: a link that slows down suddenly still meets long read-backs.
 
 Where sessions far exceed the cache, nothing changes: `full-caches.toml` had 56% and 57% misses, with 223 and 233 GB.
+
+## Decision
+
+The policy moves a download from a return to an eviction, which holds a slot. It wins while slots and the link have room, and loses when either runs short.
+[Single runs on 16 hosts](hard-cases.md) of 92f8da44, which has it without the bound, against 0cb8704b:
+
+| Case | 0cb8704b | 92f8da44 |
+|---|---|---|
+| Full-size sandboxes, steady, on different machines | 213 / 1,951; 61% hits | 160 / 1,323; 92% |
+| Evictions under steady load, s | 0.6 / 6 | 1.3 / 38 |
+| Six hosts cut off | 576 / 2,640 | 936 / 22,100 |
+| Slow link to the store | 8 of 337 returns time out | 139 of 370 |
+
+The slowest returns of the last two rows waited for slots behind read-backs of 44 to 88 s. The builds differ in more than this policy, so that is the evidence for the cause; no run on those hosts isolated it.
+The bound reacts only after the packs have left. A p99 that is 1.5 times better without a fault does not pay for one that is 8 times worse with one, so the policy is gone, and the hit rate's target is missed.
+Read-backs still fill the cache, and replaced manifests still leave first. To try again, limit the bytes that a host owes to read-backs before it evicts them, or let an evicting VM give up its slot.
 
 ## Returns from the store
 

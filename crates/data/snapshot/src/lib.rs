@@ -34,8 +34,7 @@ mod upload;
 mod verification;
 
 pub use cache::{
-    CachePin, DurablePin, ErasedFiles, ObjectCache, ResidentPacks, SpaceClaim,
-    format_cache_file_name,
+    CachePin, DurablePin, ErasedFiles, ObjectCache, SpaceClaim, format_cache_file_name,
 };
 pub use catalog_records::{CatalogListing, CatalogRecordKey};
 pub use collection::StoredObject;

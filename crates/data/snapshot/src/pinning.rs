@@ -82,10 +82,7 @@ impl SnapshotEngine {
             .filter_map(|source| source.select_pages(&(&source.pages - &missing_pages)))
             .collect();
         let jobs = held_sources.into_iter().map(|source| async move {
-            let read_back_bytes = operation.count_read_back_bytes(&source);
-            // In a shortage the pack is evicted again while the next VM runs, and a pin would add a scrub.
-            let max_download_bytes =
-                if cache.has_shortage() { read_back_bytes / 2 } else { 2 * read_back_bytes };
+            let max_download_bytes = 2 * operation.count_read_back_bytes(&source);
             if let Ok(true) = operation.pin_pack(&source, max_download_bytes).await {
                 record_coverage("pack_pinned_before_eviction");
             }

@@ -115,10 +115,6 @@ impl SnapshotEngine {
         let jobs = unverified
             .into_iter()
             .map(|it| operation.read_back_pack(it, &caching_operation, progress));
-        let _watch =
-            self.shared.cache.clone().map(|cache| {
-                self.shared.runtime.spawn(async move { cache.watch_read_back().await })
-            });
         operation.run_concurrently(jobs).await?;
 
         if *is_final {

@@ -23,13 +23,6 @@ pub(super) struct BackgroundWork {
 }
 
 impl VmMachine {
-    /// Returns whether the VM is about to leave the host, so that a read-back or a restore will soon need its packs.
-    pub fn is_departure_near(&self) -> bool {
-        self.background.is_idle_timeout_near
-            || self.is_background_load_paused()
-            || self.has_exited()
-    }
-
     /// Returns the background actions that are due. [`Self::next_actions`] includes them; the agent
     /// calls this after an observation that arrives while an operation is in progress.
     pub fn take_background_actions(&mut self, now: Instant) -> Vec<Action> {

@@ -2,7 +2,6 @@
 
 pub(crate) mod access_sampler;
 pub(crate) mod cache_pins;
-mod cache_residency;
 pub(crate) mod driver_progress;
 pub(crate) mod migration;
 pub(crate) mod network;

@@ -17,7 +17,6 @@ use sandplane_vm::{Vm, VmError, VmFailure, VmLookup};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::run_sampler;
-use crate::vm::cache_residency::CacheResidency;
 use crate::vm::migration::source::serve_migration;
 use crate::vm::network::{PolicyFollower, apply_network_policy};
 use crate::vm::paging::start_paging;
@@ -68,7 +67,6 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
     };
     let mut storage_task = None;
     let mut policy_follower = PolicyFollower::default();
-    let mut cache_residency = CacheResidency::default();
     while !task.slot.machine.lock().is_destroyed() {
         storage_task = storage_task.or_else(|| {
             let (host, slot, vm) =
@@ -82,7 +80,6 @@ pub(crate) async fn run_vm_task(host: Arc<Host>, slot: Arc<VmSlot>) {
         {
             task.measurement = None;
         }
-        cache_residency.follow_machine(&task.host, &task.slot);
         task.slot.request_signal.notify_waiters();
         task.host.changed_vms.insert(&task.slot.key);
         for action in actions {

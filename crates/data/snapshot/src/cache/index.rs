@@ -1,33 +1,32 @@
 //! The files that the cache keeps, by name and by last use.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use sandplane_runtime::{Instant, Runtime};
+use sandplane_runtime::Instant;
 use sandplane_testpoint::record_coverage;
 
 use super::durable_pins::{DurablePin, FileVersion};
-use super::retention::{Rank, Retention};
+use super::retention::Retention;
 use super::scan::Scan;
 use crate::scrub::ReleasePermit;
 
 /// Completes when a file leaves the index.
 pub(crate) type EvictionSignal = Shared<oneshot::Receiver<()>>;
 
-/// A file's rank, and the number of its last use.
-type UseKey = (Rank, u64);
+/// Whether a file has a durable pin, its retention, and the number of its last use.
+type UseKey = (bool, Retention, u64);
 
 #[derive(Default)]
 struct Entry {
     /// The file's length, which is at least the disk space that it occupies.
     length: u64,
     use_number: u64,
-    used_at: Instant,
-    rank: Rank,
+    retention: Retention,
+    has_durable_pin: bool,
     /// When this agent last saved a snapshot that needs the file.
     saved_at: Option<Instant>,
     /// Differs after each write, and in each new entry of the same name.
@@ -40,7 +39,7 @@ struct Entry {
 
 impl Entry {
     fn get_use_key(&self) -> UseKey {
-        (self.rank, self.use_number)
+        (self.has_durable_pin, self.retention, self.use_number)
     }
 
     fn is_pinned(&self) -> bool {
@@ -53,8 +52,8 @@ impl Entry {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Index {
-    runtime: Runtime,
     entries: BTreeMap<String, Entry>,
     /// Has the entries with a durable pin in ranges of their own, so that eviction need not skip them.
     names_by_use: BTreeMap<UseKey, String>,
@@ -64,28 +63,11 @@ pub(super) struct Index {
     write_counts: BTreeMap<String, usize>,
     use_count: u64,
     total_bytes: u64,
-    /// Until this time, resident packs are evicted last.
-    pub(super) resident_hold_end: Instant,
     /// No unread file has an entry.
     pub(super) scan: Scan,
 }
 
 impl Index {
-    pub(super) fn new(runtime: Runtime) -> Self {
-        Self {
-            runtime,
-            entries: BTreeMap::new(),
-            names_by_use: BTreeMap::new(),
-            durable_pins: BTreeMap::new(),
-            pinned_bytes: 0,
-            write_counts: BTreeMap::new(),
-            use_count: 0,
-            total_bytes: 0,
-            resident_hold_end: Instant::default(),
-            scan: Scan::default(),
-        }
-    }
-
     pub(super) fn get_total_bytes(&self) -> u64 {
         self.total_bytes
     }
@@ -110,10 +92,10 @@ impl Index {
         let create_entry = || Entry { change_number: self.use_count, ..Entry::default() };
         let entry = self.entries.entry(name.to_owned()).or_insert_with(create_entry);
         self.names_by_use.remove(&entry.get_use_key());
-        entry.rank.retention = entry.rank.retention.max(Retention::Ordinary);
+        entry.retention = entry.retention.max(Retention::Ordinary);
         self.total_bytes += min_length.saturating_sub(entry.length);
         entry.length = entry.length.max(min_length);
-        (entry.use_number, entry.used_at) = (self.use_count, self.runtime.now());
+        entry.use_number = self.use_count;
         self.names_by_use.insert(entry.get_use_key(), name.to_owned());
     }
 
@@ -127,27 +109,20 @@ impl Index {
 
     /// Changes the retention of the entry `name`, if it exists.
     pub(super) fn set_retention(&mut self, name: &str, retention: Retention) {
-        self.update_entry(name, |entry| entry.rank.retention = retention);
-    }
-
-    /// Sets whether a running VM holds the live pages of the entry `name`, if that exists.
-    pub(super) fn set_resident(&mut self, name: &str, is_resident: bool) {
-        self.update_entry(name, |entry| entry.rank.is_resident = is_resident);
+        self.update_entry(name, |entry| entry.retention = retention);
     }
 
     /// Records that a snapshot which needs the entry `name` was saved at `now`.
     pub(super) fn record_save(&mut self, name: &str, retention: Retention, now: Instant) {
         self.record_use(name, 0);
-        self.update_entry(name, |entry| {
-            (entry.rank.retention, entry.saved_at) = (retention, Some(now))
-        });
+        self.update_entry(name, |entry| (entry.retention, entry.saved_at) = (retention, Some(now)));
     }
 
     /// Returns the latest save of an entry that is not superseded, and would leave to meet `capacity_bytes`.
     pub(super) fn find_latest_saved_victim(&self, capacity_bytes: u64) -> Option<Instant> {
         let entries = self.select_victims(capacity_bytes, true).into_iter().map(|(_, entry)| entry);
         entries
-            .filter(|entry| entry.rank.retention != Retention::Superseded)
+            .filter(|entry| entry.retention != Retention::Superseded)
             .filter_map(|entry| entry.saved_at)
             .max()
     }
@@ -204,7 +179,7 @@ impl Index {
             self.durable_pins.insert(name.to_owned(), DurablePin { number: self.use_count, ..pin });
         self.pinned_bytes -= previous.map_or(0, |previous| previous.length);
         self.record_use(name, 0);
-        self.update_entry(name, |entry| entry.rank.has_durable_pin = true);
+        self.update_entry(name, |entry| entry.has_durable_pin = true);
     }
 
     /// Makes the entry `name` evictable again, in the order of its last use. An unread file becomes an orphan.
@@ -212,7 +187,7 @@ impl Index {
         self.scan.remove_name(name);
         if let Some(pin) = self.durable_pins.remove(name) {
             self.pinned_bytes -= pin.length;
-            self.update_entry(name, |entry| entry.rank.has_durable_pin = false);
+            self.update_entry(name, |entry| entry.has_durable_pin = false);
         }
     }
 
@@ -247,30 +222,24 @@ impl Index {
         self.total_bytes -= entry.length;
     }
 
-    /// Returns the entries in descending order of their [weighted age](Rank::weigh_age).
+    /// Returns the entries in descending order of their [weighted age](Retention::weigh_age).
     fn list_eviction_order(
         &self,
         includes_durable_pins: bool,
     ) -> impl Iterator<Item = &String> + Clone {
-        let now = self.runtime.now();
-        let holds_resident = now < self.resident_hold_end;
-        let list_queue = |rank: Rank| {
-            let mut range = self.names_by_use.range((rank, 0)..=(rank, u64::MAX));
-            // The most recently used VM is the furthest from its idle timeout.
-            let names = std::iter::from_fn(move || match rank.is_resident {
-                true => range.next_back(),
-                false => range.next(),
-            });
-            let weigh_entry = move |((_, use_number), name): (&UseKey, _)| {
-                let age = now - self.entries[name].used_at;
-                ((rank.weigh_age(age, holds_resident), Reverse(*use_number)), name)
-            };
-            names.map(weigh_entry).peekable()
+        let list_queue = |(has_pin, retention): (bool, Retention)| {
+            let keys = (has_pin, retention, 0)..=(has_pin, retention, u64::MAX);
+            self.names_by_use.range(keys).peekable()
         };
-        let ranks = Rank::list_all().filter(|rank| includes_durable_pins || !rank.has_durable_pin);
-        let mut queues: Vec<_> = ranks.map(list_queue).collect();
+        let pin_states = [false].into_iter().chain(includes_durable_pins.then_some(true));
+        let mut queues: Vec<_> = pin_states
+            .flat_map(|has_pin| Retention::ALL.map(|retention| list_queue((has_pin, retention))))
+            .collect();
         std::iter::from_fn(move || {
-            let ages = queues.iter_mut().filter_map(|queue| Some((queue.peek()?.0, queue)));
+            let ages = queues.iter_mut().filter_map(|queue| {
+                let ((_, retention, use_number), _) = queue.peek()?;
+                Some((retention.weigh_age(self.use_count - use_number), queue))
+            });
             ages.max_by_key(|(age, _)| *age)?.1.next().map(|(_, name)| name)
         })
     }

@@ -35,7 +35,6 @@ use self::names::FILE_EXTENSION;
 pub use self::names::format_cache_file_name;
 pub use self::pins::CachePin;
 pub use self::removal::ErasedFiles;
-pub use self::retention::ResidentPacks;
 pub use self::space::SpaceClaim;
 use self::stalls::DiskSlots;
 use crate::io::IoClass;
@@ -92,11 +91,11 @@ impl ObjectCache {
     ) -> (Arc<Self>, CachePin) {
         let cache = Self {
             bulk_disk_slots: DiskSlots::new(runtime.clone(), MAX_BULK_DISK_OPERATIONS),
-            index: Index::new(runtime.clone()).into(),
             latency_log: LatencyLog::new(runtime.clone()),
             runtime,
             disk,
             capacity_bytes,
+            index: Mutex::default(),
             pending_writes: Arc::new(Semaphore::new(MAX_PENDING_WRITE_BYTES)),
             space_check: tokio::sync::Mutex::default(),
             space_limit_bytes: AtomicU64::new(u64::MAX),

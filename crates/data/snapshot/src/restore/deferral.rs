@@ -26,8 +26,6 @@ use crate::{LoadScope, ObjectCache, PageLoader, RestoreError};
 /// The deferral ends at this many faults, which have stalled the guest for about 0.1 s. A changing first
 /// answer has fewer, and a guest that scans its data would have thousands more.
 const MAX_DEFERRED_FAULTS: u32 = 128;
-/// Shortens `cached_install_delay` while the cache has a shortage, because installed packs can leave it.
-const SHORTAGE_DELAY_DIVISOR: u32 = 3;
 /// Outlasts a first answer from the cache.
 const VICTIM_INSTALL_DELAY: Duration = Duration::from_millis(250);
 
@@ -73,15 +71,7 @@ impl PageLoader {
         record_coverage("cached_packs_deferred");
         let fault_limit = pin!(self.deferral.fault_limit_signal.wait_until_set());
         let early_end = select(fault_limit, select_all(evictions));
-        let (runtime, delay) = (&self.engine.runtime, self.engine.config.cached_install_delay);
-        let wait_for_delay = pin!(async {
-            let shortage_delay = delay / SHORTAGE_DELAY_DIVISOR;
-            runtime.sleep(shortage_delay).await;
-            if !self.engine.cache.as_ref().is_some_and(|cache| cache.has_shortage()) {
-                runtime.sleep(delay - shortage_delay).await;
-            }
-        });
-        select(wait_for_delay, early_end).await;
+        self.engine.runtime.timeout(self.engine.config.cached_install_delay, early_end).await.ok();
         true
     }
 

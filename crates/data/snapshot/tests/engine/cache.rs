@@ -13,7 +13,7 @@ use sandplane_snapshot::{ObjectCache, PinSelection, SnapshotEngine, format_cache
 use sandplane_vm::Device;
 
 use crate::fixture::{Fixture, PAGES_PER_PACK, Session, create_config};
-use crate::store::{Fault, TestStore};
+use crate::store::TestStore;
 
 const CACHE_BYTES: u64 = 1 << 30;
 const DISK_BYTES: u64 = 4 << 20;
@@ -465,52 +465,10 @@ fn full_cache_evicts_superseded_files_first_and_predicted_files_last() {
 }
 
 #[test]
-fn resident_packs_are_evicted_before_a_recent_session_and_after_an_old_one() {
-    let session_bytes = measure_session_bytes();
-    // A session has a manifest and four packs.
-    let cases = [(SECOND, true, [5, 1]), (SECOND, false, [1, 5]), (SECOND * 3600, true, [1, 5])];
-    for (idle_time, is_resident, expected_counts) in cases {
-        run_test_with_capacity(session_bytes * 9 / 4, async |host| {
-            let idle_session = host.save_session("a").await;
-            host.fixture.runtime.sleep(idle_time).await;
-            let running_session = host.save_session("b").await;
-            let packs = host.fixture.engine.mark_packs_resident(&running_session.name);
-            let _packs = packs.filter(|_| is_resident);
-            host.save_session("c").await;
-            let counts = [&idle_session, &running_session].map(|it| host.disk.count_files(it));
-            assert_eq!(counts, expected_counts, "{idle_time:?}, {is_resident}");
-        });
-    }
-}
-
-#[test]
-fn resident_packs_stay_for_some_time_after_a_slow_read_back() {
-    let session_bytes = measure_session_bytes();
-    for (delay, expected_counts) in [(SECOND, [1, 5]), (SECOND * 150, [5, 1])] {
-        run_test_with_capacity(session_bytes * 9 / 4, async |host| {
-            let (runtime, store) = (&host.fixture.runtime, &host.fixture.store);
-            let idle_session = host.save_session("a").await;
-            host.erase_sessions().await;
-            store.set_faults(|_, key| key.ends_with(".pack").then_some(Fault::Fail));
-            runtime.timeout(SECOND * 13, host.read_back_session(&idle_session)).await.unwrap_err();
-            store.set_faults(|_, _| None);
-            host.erase_sessions().await;
-            runtime.sleep(delay).await;
-            let sessions = [host.save_session("b").await, host.save_session("c").await];
-            let _packs = host.fixture.engine.mark_packs_resident(&sessions[1].name);
-            host.save_session("d").await;
-            assert_eq!(sessions.map(|it| host.disk.count_files(&it)), expected_counts);
-        });
-    }
-}
-
-#[test]
 fn read_back_caches_evicted_packs_again_without_a_pin() {
     run_test_with_capacity(measure_session_bytes() * 5 / 4, async |host| {
         let (engine, session) = (&host.fixture.engine, host.save_session("a").await);
-        let packs = engine.mark_packs_resident(&session.name);
         host.save_session("b").await;
-        drop(packs);
         assert_eq!(host.disk.count_files(&session), 1);
         host.read_back_session(&session).await;
         host.fixture.runtime.sleep(SECOND).await;
