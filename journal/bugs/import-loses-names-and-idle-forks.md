@@ -15,6 +15,9 @@ Known from the import sweep of the simulator. `operations/import_loses_named_sna
 | `metadata` | Omitted. A fork gets it back with its own snapshot or VM. | Keeping it, which would outlast a delete until the next sweep |
 | Collection | The leader's sweep, on evidence in the same bucket: a later record, or each child's tombstone | |
 
+A tester then found that a delete which failed in a store outage left no record, since its repeat gets 404, so an import revived the name without its data. That repeat now stores the record,
+and so does the replica in the background, or else the leader's sweep.
+
 **Cost.** One PUT between two reads of the marker for each of those calls; a fork starts its children meanwhile. The delete of a name can also wait for one more segment of the archive.
 Names and forks from before the switch to version 6 have no record. A session that was created from a name, and has neither a snapshot of its own nor a surviving VM, is still lost like any such create.
 

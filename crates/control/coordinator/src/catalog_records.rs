@@ -1,26 +1,90 @@
 //! Keeping a [`CatalogRecord`] of each named snapshot and fork in the object store, so that an import finds them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rand::RngExt;
 use sandplane_lifecycle::{
-    CatalogRecord, ClusterState, DeadReason, RecoveryCommand, RecoveryStep, SessionId, SnapshotName,
+    CatalogRecord, ClusterState, DeadReason, RecoveryCommand, RecoveryStep, Refusal, SessionId,
+    SnapshotName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_snapshot::{CatalogRecordKey, SnapshotEngine, StallError};
 use sandplane_testpoint::is_bug_planted;
 
+use crate::STORE_TIMEOUT;
 use crate::controllers::archive::wait_for_archived_state;
 use crate::controllers::recovery::importer::RecoveryError;
+use crate::controllers::recovery::wait_for_engine;
 use crate::node::Node;
 use crate::tombstones::check_store_with_timeout;
 
 const MAX_CONCURRENT_RECORDS: usize = 16;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_LOOKUPS: usize = 16;
 
-/// Records the snapshot `name`, or its absence. It precedes the reply to each create or delete of a name.
-pub(crate) async fn store_name_record(node: &Node, name: &SnapshotName) -> Result<(), ApiError> {
+/// The change of a name that a request may commit. Unless [`Self::store_record`] succeeds, the replica stores the
+/// record in the background: the collector does not wait for it, and the client may not repeat its request.
+pub(crate) struct NameChange<'a> {
+    node: &'a Node,
+    name: &'a SnapshotName,
+    is_unrecorded: bool,
+}
+
+impl<'a> NameChange<'a> {
+    /// Begins a change of `name`. A name without a snapshot loses no data by it.
+    pub(crate) fn new(node: &'a Node, name: &'a SnapshotName) -> Self {
+        Self { node, name, is_unrecorded: node.read(|state| state.require_snapshot(name).is_ok()) }
+    }
+
+    /// Records the snapshot with the name, or its absence. It precedes the reply to each create or delete of a name.
+    pub(crate) async fn store_record(mut self) -> Result<(), ApiError> {
+        store_name_record(self.node, self.name).await.inspect(|()| self.is_unrecorded = false)
+    }
+
+    /// Like [`Self::store_record`] if an earlier delete has failed to store its own. Any other 404 stores nothing.
+    pub(crate) async fn complete_earlier_delete(self) -> Result<(), ApiError> {
+        let lookup =
+            async { wait_for_engine(self.node).await.has_snapshot_record(self.name).await };
+        let result = self.node.runtime.timeout(STORE_TIMEOUT, lookup).await;
+        let result = result.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+        match result.map_err(|error| ErrorCode::Unavailable.with_message(error))? {
+            true => self.store_record().await,
+            false => Ok(()),
+        }
+    }
+}
+
+impl Drop for NameChange<'_> {
+    fn drop(&mut self) {
+        if self.is_unrecorded {
+            self.node.unrecorded_names.insert(self.name.clone());
+        }
+    }
+}
+
+/// Stores the records that requests have failed to. It never returns.
+pub(crate) async fn retry_name_records(node: &Node) {
+    loop {
+        let names = node.unrecorded_names.take_all().await;
+        node.runtime.sleep(RETRY_DELAY).await;
+        let store = async |name: SnapshotName| {
+            if node.replica.read_barrier().await.is_err()
+                || store_name_record(node, &name).await.is_err()
+            {
+                node.unrecorded_names.insert(name);
+            }
+        };
+        stream::iter(names).for_each_concurrent(MAX_CONCURRENT_RECORDS, store).await;
+    }
+}
+
+async fn store_name_record(node: &Node, name: &SnapshotName) -> Result<(), ApiError> {
+    // A recovery's state can lack the name, and is not archived.
+    if node.read(|state| state.recovery_phase().is_some() || state.is_log_lost()) {
+        return Err(ErrorCode::Unavailable.with_message(Refusal::Recovering));
+    }
     let applied = node.replica.clone_state();
     let record = applied.state.0.create_name_record(name, applied.index);
     drop(applied);
@@ -109,6 +173,16 @@ pub(crate) async fn sweep_catalog_records(node: &Node, engine: &SnapshotEngine) 
 async fn delete_obsolete_records(node: &Node, engine: &SnapshotEngine) -> Result<(), StallError> {
     let listing = engine.list_catalog_records().await?;
     engine.delete_catalog_records(listing.superseded).await?;
+    // The replica that owed a name's later record may have restarted. An import can have lost an earlier floor's name.
+    for key in listing.names.iter().filter(|key| !key.is_deletion) {
+        if node.read(|state| {
+            key.counter_floor == state.get_counter_floor() && !state.has_named_entry(key.index)
+        }) && let Some(name) =
+            engine.read_catalog_record(key).await?.and_then(|record| record.name)
+        {
+            node.unrecorded_names.insert(name);
+        }
+    }
     let is_live = |id: &SessionId| {
         let session = node.read(|state| state.get_session(id));
         session.is_some_and(|session| session.dead_reason() != Some(DeadReason::Deleted))

@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub(crate) admission: Admission,
     pub(crate) availability: Availability,
     pub(crate) failed_requests: FailedRequests,
+    /// The named snapshots whose latest change may lack its record in the store.
+    pub(crate) unrecorded_names: crate::changes::WorkSet<sandplane_lifecycle::SnapshotName>,
     /// Set once the cluster has an id.
     pub(crate) engine: OnceLock<SnapshotEngine>,
     /// Set before `engine`.
@@ -62,6 +64,7 @@ impl Node {
             admission,
             availability: Availability::default(),
             failed_requests: FailedRequests::default(),
+            unrecorded_names: crate::changes::WorkSet::new(),
             engine: OnceLock::new(),
             archived_log: OnceLock::new(),
             host_streams: HostStreams::new(),

@@ -1,9 +1,9 @@
 //! The objects that record named snapshots and forks for a recovery without an archived log.
 //!
-//! A key is `SUBJECT-FLOOR-INDEX-HASH`, where the subject is `fork` or the hash of a name. None is overwritten, so a
-//! late PUT cannot replace a name's later record.
+//! A key is `SUBJECT-FLOOR-INDEX-HASH`, where the subject is `fork` or the hash of a name. A deletion has `deleted`
+//! for its hash. None is overwritten, so a late PUT cannot replace a name's later record.
 
-use sandplane_lifecycle::{CatalogRecord, LogIndex};
+use sandplane_lifecycle::{CatalogRecord, LogIndex, SnapshotName};
 
 use crate::format::{encode_hashed_record, hash_bytes};
 use crate::hints::MAGIC;
@@ -11,6 +11,7 @@ use crate::store::requests::Operation;
 use crate::{SnapshotEngine, StallError};
 
 const FORK_SUBJECT: &str = "fork";
+const DELETION_SUFFIX: &str = "deleted";
 
 /// A listed record.
 #[derive(Clone, Debug)]
@@ -21,6 +22,8 @@ pub struct CatalogRecordKey {
     pub counter_floor: u64,
     /// Its [`CatalogRecord::index`].
     pub index: LogIndex,
+    /// Its [`CatalogRecord::is_deletion`].
+    pub is_deletion: bool,
 }
 
 /// The records in the store.
@@ -36,27 +39,42 @@ pub struct CatalogListing {
 
 fn parse_key(key: &str) -> Option<CatalogRecordKey> {
     let fields = Vec::from_iter(key.rsplit('/').next()?.split('-'));
-    let [subject, counter_floor, index, _] = fields.try_into().ok()?;
+    let [subject, counter_floor, index, suffix] = fields.try_into().ok()?;
     let (counter_floor, index) = (counter_floor.parse().ok()?, LogIndex(index.parse().ok()?));
     Some(CatalogRecordKey {
         key: key.to_owned(),
         subject: subject.to_owned(),
         counter_floor,
         index,
+        is_deletion: suffix == DELETION_SUFFIX,
     })
+}
+
+fn format_subject(name: &SnapshotName) -> String {
+    hex::encode(hash_bytes(name.as_str().as_bytes()))
 }
 
 impl SnapshotEngine {
     /// Stores `record`, whose state must be archived.
     pub async fn write_catalog_record(&self, record: &CatalogRecord) -> Result<(), StallError> {
-        let format_hash = |data: &[u8]| hex::encode(hash_bytes(data));
-        let subject = (record.name.as_ref())
-            .map_or(FORK_SUBJECT.to_owned(), |name| format_hash(name.as_str().as_bytes()));
+        let subject = record.name.as_ref().map_or(FORK_SUBJECT.to_owned(), format_subject);
         let (prefix, data) =
             (self.shared.keys.format_catalog_prefix(), encode_hashed_record(MAGIC, record));
-        let (floor, index, hash) = (record.counter_floor, record.index.0, format_hash(&data));
+        let (floor, index) = (record.counter_floor, record.index.0);
+        let hash = if record.is_deletion() {
+            DELETION_SUFFIX.to_owned()
+        } else {
+            hex::encode(hash_bytes(&data))
+        };
         let key = format!("{prefix}{subject}-{floor:020}-{index:020}-{hash}");
         self.put_with_request_timeout(&key, &data).await
+    }
+
+    /// Returns whether the latest record of `name` has a snapshot.
+    pub async fn has_snapshot_record(&self, name: &SnapshotName) -> Result<bool, StallError> {
+        let prefix = self.shared.keys.format_catalog_prefix() + &format_subject(name);
+        let keys = Operation::new(&self.shared).list_objects(&prefix).await?;
+        Ok(keys.keys().rev().find_map(|key| parse_key(key)).is_some_and(|key| !key.is_deletion))
     }
 
     /// Lists the records.

@@ -17,7 +17,7 @@ use super::commit;
 use super::conversions::to_api_error;
 use super::listing::{parse_list_query, resolve_page_size};
 use super::scope::{get_tenant, qualify_name, to_visible_name};
-use crate::catalog_records::store_name_record;
+use crate::catalog_records::NameChange;
 use crate::controllers::recovery::read_recovered_state;
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::node::Node;
@@ -42,8 +42,9 @@ pub(super) async fn create_snapshot(
     let request_id = qualify_request_id(request_id, &id.get_tenant());
     let is_repeat =
         read_recovered_state(&node).await?.is_repeated_snapshot(&name, request_id, replace);
-    let mut is_new = false;
-    if !is_repeat.map_err(to_api_error)? {
+    let (is_repeat, mut is_new) = (is_repeat.map_err(to_api_error)?, false);
+    let change = NameChange::new(&node, &name);
+    if !is_repeat {
         let point = save_for_entry(&node, &id, epoch).await?;
         let command = CatalogCommand::CreateSnapshot {
             point,
@@ -67,10 +68,10 @@ pub(super) async fn create_snapshot(
         ))
     })?;
     if snapshot.session != to_visible_name(&id) {
-        return Err(to_api_error(Refusal::SnapshotExists(name)));
+        return Err(to_api_error(Refusal::SnapshotExists(name.clone())));
     }
     node.wait_for_archive(snapshot.generation, ARCHIVE_TIMEOUT).await?;
-    store_name_record(&node, &name).await?;
+    change.store_record().await?;
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(snapshot)))
 }
 
@@ -138,6 +139,7 @@ pub(super) async fn delete_snapshot(
         .map(|snapshot| snapshot.get_source().entry);
     // An earlier delete may not be archived yet, so this one is committed even if it changes nothing.
     let generation = query.generation.or(current.clone().ok()).unwrap_or(LogIndex(0));
+    let change = NameChange::new(&node, &name);
     commit(&node, CatalogCommand::DeleteSnapshot(name.clone(), generation)).await?;
     match current {
         Ok(current) if current != generation => {
@@ -145,8 +147,10 @@ pub(super) async fn delete_snapshot(
                 "generation {generation} is not the current generation {current} of snapshot {name}"
             )))
         }
-        Err(refusal) if query.generation.is_none() => Err(to_api_error(refusal)),
-        _ => store_name_record(&node, &name).await.map(|()| StatusCode::NO_CONTENT),
+        Err(refusal) if query.generation.is_none() => {
+            change.complete_earlier_delete().await.and(Err(to_api_error(refusal)))
+        }
+        _ => change.store_record().await.map(|()| StatusCode::NO_CONTENT),
     }
 }
 

@@ -110,6 +110,39 @@ fn import_has_the_names_and_forks_that_were_confirmed_after_its_backup() {
 }
 
 #[test]
+fn import_revives_no_name_whose_delete_has_failed_in_a_store_outage() {
+    // Without the restart the replica repeats its PUT. With it, the sweep does.
+    for has_restart in [false, true] {
+        let steps = async |script: &Script| {
+            let (cluster, client, name) =
+                (&script.cluster, &script.client, "named".parse::<SnapshotName>().unwrap());
+            let set_store_blocked = |is_blocked| {
+                for node in cluster.list_replicas() {
+                    cluster.store().set_blocked(cluster.get_machine(node), is_blocked);
+                }
+            };
+            script.create_idle_session(7).await;
+            let backup = client.export_backup().await.unwrap();
+            client.create_snapshot(&script.id, CreateSnapshot::new(name.clone())).await.unwrap();
+            set_store_blocked(true);
+            let delete = client.delete_snapshot(&name);
+            cluster.client_runtime().timeout(Duration::from_secs(2), delete).await.unwrap_err();
+            // Each attempt has failed by then.
+            cluster.world().sleep(RETENTION).await;
+            for node in cluster.list_replicas().filter(|_| has_restart) {
+                cluster.kill_node(node);
+                cluster.start_node(node);
+            }
+            set_store_blocked(false);
+            cluster.world().sleep(if has_restart { 11 * RETENTION } else { RETENTION }).await;
+            script.import_backup(backup).await;
+            cluster.read_committed_state(|state| state.require_snapshot(&name).is_ok())
+        };
+        assert_result(None, steps, false);
+    }
+}
+
+#[test]
 fn sweep_leaves_one_record_of_a_name_and_none_of_a_deleted_fork() {
     let steps = async |script: &Script| {
         let (client, name): (_, SnapshotName) = (&script.client, "named".parse().unwrap());

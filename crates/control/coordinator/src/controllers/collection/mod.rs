@@ -55,6 +55,7 @@ pub(crate) async fn run_collector(node: &Node, engine: &SnapshotEngine) {
         collector.collect_unused_builds(),
         records::remove_deleted_records(node, engine),
         records::sweep_removed_sessions(node, engine),
+        crate::catalog_records::retry_name_records(node),
         crate::catalog_records::sweep_catalog_records(node, engine),
     );
 }

@@ -64,6 +64,11 @@ struct ChildRecord {
 }
 
 impl CatalogRecord {
+    /// Returns whether it records that its name does not exist.
+    pub fn is_deletion(&self) -> bool {
+        self.entry.is_none()
+    }
+
     /// Returns the ids of a fork's children.
     pub fn list_children(&self) -> impl Iterator<Item = &SessionId> {
         self.entry.iter().flat_map(|entry| &entry.children).map(|child| &child.id)
@@ -119,6 +124,11 @@ impl ClusterState {
     /// Returns whether an entry was created at `index`, and has a name or a child.
     pub fn has_catalog_entry(&self, index: LogIndex) -> bool {
         self.catalog.entries.contains_key(&index)
+    }
+
+    /// Returns whether the entry that was created at `index` has a name.
+    pub fn has_named_entry(&self, index: LogIndex) -> bool {
+        self.catalog.entries.get(&index).is_some_and(|entry| entry.named_snapshot.is_some())
     }
 
     /// Returns whether `record` shows a change that the imported backup lacks, and that is not applied yet.
