@@ -5,7 +5,7 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 | Subject | Gap |
 |---|---|
 | Keys | A recovery that abandons a bucket revives the keys that were revoked in it, outside a region. An E2B sandbox's tokens outlive the key that created it. |
-| Unsaved work | Checkpoints wait for the coordinators: a partition of 75 s cost 62 s of writes. Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
+| Unsaved work | Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
 | Placement | If the hosts have memory but no disk space, each placement that fails examines all of them. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. |
 | Replies | A router and the Rust client buffer a reply, and fail one above 64 MiB although it was applied: that of a fork or batch of about 480 sessions with the largest network policy. A failed create and an identical successful one can both get 201. E2B's `list` gives 400 for a template's tag. Unknown enum variants fail in the Rust client. A batch's first request ignores `--timeout`. |

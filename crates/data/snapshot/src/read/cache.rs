@@ -18,12 +18,19 @@ pub(super) struct CacheSource<'a> {
     cache: &'a Arc<ObjectCache>,
     /// Set once a hedge has answered before the disk. A further read is not hedged.
     has_store_bytes: AtomicBool,
+    /// Whether a read waits for a stalled disk, because the store has no intact copy.
+    pub(super) is_last_copy: bool,
 }
 
 impl<'a> CacheSource<'a> {
     /// Returns `None` if `operation` does not read through a cache.
     pub(super) fn new(operation: &'a Operation<'a>) -> Option<Self> {
-        Some(Self { operation, cache: operation.cache?, has_store_bytes: false.into() })
+        Some(Self {
+            operation,
+            cache: operation.cache?,
+            has_store_bytes: false.into(),
+            is_last_copy: false,
+        })
     }
 
     pub(super) fn has_store_bytes(&self) -> bool {
@@ -41,6 +48,9 @@ impl RangeSource for CacheSource<'_> {
         let reservation =
             operation.reserve_local_buffer(target, operation.reserve_decode_buffer(target)).await;
         let (class, range) = (operation.class, target.range.clone());
+        if self.is_last_copy {
+            return Some((self.cache.read_range(class, &target.key, range).await?, reservation));
+        }
         if !class.is_urgent() || self.has_store_bytes() {
             let data = self.cache.read_unless_stalled(class, &target.key, range).await?;
             return Some((data, reservation));

@@ -77,10 +77,23 @@ impl Operation<'_> {
         if let Some(output) = self.read_local_copy(&target, fetched_data, &decode).await {
             return Ok(output);
         }
-        match self.peer.as_ref().filter(|_| target.writer.get_session().is_some()) {
-            Some(peer) => Box::pin(self.read_from_peer_or_store(peer, &target, decode)).await,
-            None => self.read_from_store(&target, decode).await,
+        let result = match self.peer.as_ref().filter(|_| target.writer.get_session().is_some()) {
+            Some(peer) => {
+                Box::pin(self.read_from_peer_or_store(peer, &target, decode.clone())).await
+            }
+            None => self.read_from_store(&target, decode.clone()).await,
+        };
+        // The miss may have been a stall, which is no evidence that a page is lost. An urgent read has waited
+        // already, and an upload answers damage with a rewrite.
+        if matches!(result, Err(RestoreError::Corrupt(_)))
+            && !self.class.is_urgent()
+            && self.class != IoClass::Upload
+            && let Some(mut source) = CacheSource::new(self)
+        {
+            source.is_last_copy = true;
+            return Box::pin(self.read_copy(&source, &target, &decode)).await.map_or(result, Ok);
         }
+        result
     }
 
     /// Decodes `fetched_data`, or else the cached bytes of `target`. A failure is only a miss.

@@ -41,7 +41,7 @@ impl PageLoader {
             let mut copies =
                 vec![stored_data.slice(to_index(frame_range.start)..to_index(frame_range.end))];
             if let Some(cache) = operation.cache {
-                copies.extend(cache.read_unless_stalled(operation.class, &key, frame_range).await);
+                copies.extend(cache.read_range(operation.class, &key, frame_range).await);
             }
             let (pack, hashes) = (source.pack.clone(), hashes.clone());
             let decode = move || {
