@@ -72,6 +72,22 @@ The slowest returns of the last two rows waited for slots behind read-backs of 4
 The bound reacts only after the packs have left. A p99 that is 1.5 times better without a fault does not pay for one that is 8 times worse with one, so the policy is gone, and the hit rate's target is missed.
 Read-backs still fill the cache, and replaced manifests still leave first. To try again, limit the bytes that a host owes to read-backs before it evicts them, or let an evicting VM give up its slot.
 
+## Two drains in a row
+
+0cb8704b against beff8fa2, which has the bound and also other changes to drains, placement and the scrub. `local-large.toml` with half of its sizes and caches of the live bytes: 22 s of warm-up, 16 s of steady load, and two drains of 14 s.
+Both builds ran at the same time on 16 idle cores each, three times, with 68 to 99 returns in a phase. No digest was wrong and no work request failed.
+
+| Phase | Build | Own cache, % | Returns, p50 / p99 ms | Evictions, p99 s | Host empty, s |
+|---|---|---|---|---|---|
+| Steady | Old | 77, 76, 69 | 40 / 197, 36 / 179, 39 / 222 | 0.6, 0.6, 1.1 | |
+| | New | 97, 90, 98 | 40 / 114, 36 / 115, 38 / 138 | 1.5, 1.3, 0.8 | |
+| First drain | Old | 18, 19, 36 | 160 / 3,289, 143 / 7,316, 62 / 262 | 1.2, 0.9, 1.1 | 11.3, over 14, 11.4 |
+| | New | 48, 20, 25 | 66 / 924, **956 / 7,941, 725 / 8,803** | 0.9, 1.1, 1.2 | 3.3, over 14, 3.4 |
+| Second drain | Old | 60, 60, 36 | 48 / 637, 56 / 597, 71 / 264 | 0.8, 1.0, 1.0 | 11.3, over 14, 13.5 |
+| | New | 48, 57, 55 | 83 / 855, 49 / 314, 59 / 307 | 1.1, 1.7, 0.9 | 4.3, 12.5, 13.4 |
+
+The steady phase downloaded 1.4 to 1.8 times as much, and uploaded 1.8 to 4.5 times as much, which was not traced. Nor were the two slow first drains. Their evictions were as fast as the old build's, so they did not wait for read-backs.
+
 ## Returns from the store
 
 A log of each fault showed about 30 ms for the first ones, and 100 ms once the third had promoted the VM's own load, which then filled the host's link.
