@@ -1,13 +1,14 @@
 # Tests that changed after 0cb8704b
 
 A model that wrote none of the changes checked each modified or deleted line of the tests, checkers and fault generators, and compared each copied case with its original; it ran no test.
+Another such model checked the changes from 6fcb6894 to ebf3604e in the same way, and also the promises of the README and `docs/`.
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `swarm`: `max_unsaved_age_exceeded`, `migrations_delay_checkpoint` | The clock runs during a migration, and the second rule applies to a first migration too. Both excuse a migration that has met a fault, or an upload of over a quarter of the age. | A due checkpoint interrupts a transfer, unless the store is too slow for it | Not checked independently yet. Stricter, except that the second rule had no such excuse. |
-| `swarm`: `expired_under_former_setting` | A former version of the timeout may delete if it equals the confirmed value | An update that changes nothing no longer waits for the archive | Not checked independently yet. The value is still the confirmed one. |
-| The import sweep, and three import tests of `recovery/forks.rs` | Half of the seeds, and those tests, first remove the records of names and forks. The other seeds accept the loss of no acknowledged one. A fork that only its record shows needs no `metadata`. | An import now finds them, and those of 0cb8704b still have no record | Not checked independently yet. Stricter: such a fork could be lost altogether. |
-| `swarm`: `session_not_expired` | Requires no expiry while no host is `ready` | Seed 117 ended with three lost hosts and a drained one. An expiry then is the bug that `lifecycle/retention_ends_while_no_resume_can_succeed` shows. | Not checked independently yet. Unchanged while any host is `ready`. |
+| `swarm`: `max_unsaved_age_exceeded`, `migrations_delay_checkpoint` | The clock runs during a migration, and the second rule applies to a first migration too. Both excuse a migration that has met a fault, or an upload of over a quarter of the age. | A due checkpoint interrupts a transfer, unless the store is too slow for it | The first rule is stricter: it excused every migration. The second covers first migrations too, but is **weaker** for a later one that meets a fault, a rewrite or an upload of over a quarter of the age, although the promise excuses only uploads of over half. To restore: apply the new excuse only to writes that no earlier migration has moved. |
+| `swarm`: `expired_under_former_setting` | A former version of the timeout may delete if it equals the confirmed value | An update that changes nothing no longer waits for the archive | **Slightly weaker.** The value must be the confirmed one, and the unused time is checked as before. But any former version with that value passes, also after confirmed changes from A to B to A. To restore: require the version of the last update that changed the value. |
+| The import sweep, and three import tests of `recovery/forks.rs` | Half of the seeds, and those tests, first remove the records of names and forks. The other seeds accept the loss of no acknowledged one. A fork that only its record shows needs no `metadata`. | An import now finds them, and those of 0cb8704b still have no record | Stricter: a confirmed name or fork could be lost in every seed. The three tests keep their assertions and their former situation. The sweep has that situation in half as many seeds. The excuse for `metadata` covers only forks that could be lost altogether. |
+| `swarm`: `session_not_expired` | Requires no expiry while no host is `ready` | Seed 117 ended with three lost hosts and a drained one. An expiry then is the bug that `lifecycle/retention_ends_while_no_resume_can_succeed` shows. | **Slightly weaker**, as the new rule requires: only runs that end without a `ready` host are exempt. They assert nothing instead, and no count bounds their share. To restore: start a host in those runs, and then require the expiry. |
 | `swarm`: damage of pinned packs (new) | Skipped in seeds with `LostPages` | A seed with both failed with `needless_loss` | **Weaker than first written.** `draw_page_losses` already avoided that combination, so no earlier coverage is lost. But the failure has no recorded seed or cause, and the comment's reason, that the VM is kept, does not explain a VM that was given up. To restore: trace the seed, fix the system or exempt that exact state, and remove the skip. |
 | `swarm`: `unexplained_expiry` under `LaggingReplica` (new) | One follower's delay of 1 to 4 s counts as `SlowReplicas` for the whole phase | The fault tests purges by a lagging replica | **Weaker** in about 8% of the seeds: it explains at least 10 to 40 s of silence, with leases of 1 to 24 s. To restore: count the delay only while a quorum needs that replica. |
 | `restarted_agent_adopts_its_vms_and_finishes_their_uploads` | A checkpoint and a new disk write of 3 MiB precede the eviction | An adopted VM is saved at once | **Slightly weaker.** The assertions are the same, but the interrupted upload no longer has written memory pages. To restore: also write memory after the checkpoint. |
@@ -34,12 +35,21 @@ A model that wrote none of the changes checked each modified or deleted line of 
 | `rewritten_session_gets_its_template_and_platform_from_the_lineage` | Expects the build under its own name, without the template's | An import could tag the wrong build | As strict: an exact comparison |
 | `import_prefers_the_checkpoint_of_an_accepted_older_vm_to_a_discarded_one` | Its first steps moved into shared functions | Another test uses them | As strict: the same steps |
 | 23 further expected failures | New cases of open bugs | | No passing case became an expected failure |
-| `two_fast_rounds_set_the_baseline` | The slowdown lasts three rounds instead of one, and the size falls to 3.2 instead of 4 | A moderate slowdown must now last | Not yet checked independently. The bounds of `io_scheduler.rs` on a resume's delay are unchanged. |
-| `engine/cache.rs` | `list_due_pins` and `scrub_pin` take a `PinSelection` | Changed interface | Not yet checked independently. The assertions are unchanged. |
-| `overloaded_or_silent_last_host_is_avoided` | Replaced by `last_host_is_avoided_only_if_it_is_full_or_silent`. Two tests of rollbacks report the restore from the last host. | A session no longer leaves its cache for balance | Not yet checked |
-| Three drain tests of `orderings/migrations.rs` | Match `Departing { is_busy: …` without the closing brace | The event has more fields | Not yet checked |
-| `shutdown_continues_after_a_restore_has_fenced_the_agent` | Accepts `active` on the other host as well as `idle`, and still verifies the unsaved write | It failed 5 of 18 runs: a shutdown migrates the VM if the other host has registered again first | Not yet checked |
-| `fine_pages_agree_with_real_pages_on_a_partly_cached_session` | An ordinary test instead of an expected failure with a ratio of 1.0 to 1.5 | The [ratio is 0.91](bugs/fine-pages-overstate-partly-cached-returns.md#the-medians-agree-again) | Not yet checked. The tolerance of 20%, the workload and the seed are unchanged. |
+| `two_fast_rounds_set_the_baseline` | The slowdown lasts three rounds instead of one, and the size falls to 3.2 instead of 4 | A moderate slowdown must now last | As exact, for a **weaker behavior**: a window of 8 yields to a slowdown of two times after three rounds instead of one. It still fails if the fast rounds set no baseline. `run_rounds` now begins with 24 even reads, also for `one_fast_round_does_not_set_the_baseline`, so neither covers a new window. The bounds of `io_scheduler.rs` are unchanged. To restore: also run both without those reads. |
+| `engine/cache.rs` | `list_due_pins` and `scrub_pin` take a `PinSelection` | Changed interface | As strict. `false` became `Space`, which omits pins that are due by age; none is that old in the test. |
+| `overloaded_or_silent_last_host_is_avoided` | Replaced by `last_host_is_avoided_only_if_it_is_full_or_silent`. Two tests of rollbacks report the restore from the last host. | A session no longer leaves its cache for balance | As strict, for the opposite behavior: exact hosts, and a full host is a new case. The two rollbacks now stay on their host, so those tests no longer cover a repeated rollback on another one. To restore: fill the last host first. |
+| Three drain tests of `orderings/migrations.rs` | Match `Departing { is_busy: …` without the closing brace | The event has more fields | As strict: `is_busy` is still matched, and the other fields are new. |
+| `shutdown_continues_after_a_restore_has_fenced_the_agent` | Accepts `active` on the other host as well as `idle`, and still verifies the unsaved write | It failed 5 of 18 runs: a shutdown migrates the VM if the other host has registered again first | **Weaker** in the runs that migrate, 5 of 18: they do not check that the shutdown saves the VM. All still check the write and the agent's exit. To restore: set `evict_on_drain = true` and require `idle`, and test the migration separately. |
+| `fine_pages_agree_with_real_pages_on_a_partly_cached_session` | An ordinary test instead of an expected failure with a ratio of 1.0 to 1.5 | The [ratio is 0.91](bugs/fine-pages-overstate-partly-cached-returns.md#the-medians-agree-again) | Stricter. The tolerance, the workload and the seed are unchanged. It compares only medians, and the slowest returns still differ. |
+| Two tests of resident packs, and one of a drain's scrub, in `engine/cache.rs` | Removed | Their policies were removed | No coverage is lost: the tests and policies were newer than 6fcb6894 |
+| `extreme_numbers_do_not_panic` | Varies the commands of eight logs with every kind of command, instead of 18 commands. Over 1,000 variants must be accepted, instead of 100. | A recovery step could panic | Much wider, but **weaker** in three ways. It bypasses `Fixture::apply`, so no state with an extreme number is encoded, loaded and compared. Only the log's later commands follow a variant, where all 18 did. Forks and settings no longer run in a cell. To restore: compare a reloaded state after each accepted variant, then apply the whole log, and begin `record_catalog` and `record_settings` as a cell. |
+| `region_beyond_the_limits_is_refused` | Its cell has no session | Its fixture was removed | As strict: the same assertions, of which none concerns a session |
+| `a_binding_token_opens_one_session_on_one_host` | Compares claims instead of an epoch | A token names its API key | Stricter: a removed or replaced key id must be refused |
+| `swarm`: `saved_object_deleted` | Exempts keys under `catalog/` | The sweep deletes obsolete records | As strict for all former objects. No invariant checks the deletion of a record itself; only a later import or `sweep_leaves_one_record_of_a_name_and_none_of_a_deleted_fork` shows a wrong one. |
+| The bounds of `fleet-roll`, `fleet-roll-migrating`, `hosts-return-empty` and `combined` | [Lower caps, and bounds on peer resumes](restored-scenario-bounds.md#lowering-the-caps-of-the-rolls) | | Stricter. The new bound of `combined` is an expected failure, capped at 3.5 s. |
+| `overload/large_recovery_never_ends`, `expected-failures.txt`, `required.txt` | A `--full-size` option; 47 expected failures removed, and one added for a new case; six more required cases | Fixed bugs | Stricter. The default run is the same, and no other existing case changed. |
+| `workloads/fleet` | A rollback is accepted with `--allow-rollback`, and `first_minute_read_mib` is a field | Cases with a power loss | As strict by default: `wide.toml` and `deep.toml` read as much as before, and a violation now fails the summary |
+| The other modified tests and fixtures of the archive, consensus, router, lifecycle, protocol, guest agent, QEMU channel and simulator | Imports, visibility, new fields and shared functions | Changed interfaces | As strict. No planted bug or seed limit was removed or relaxed. |
 
 ## After this check
 
@@ -48,8 +58,28 @@ The adoption test again writes memory before its eviction, as the check asked.
 `planted_recovery_bugs_are_found` then failed: none of its 400 seeds found `r1_restore_repeats_counters`, which needs a wall clock that is behind the previous import's. Its bound is unchanged.
 The odd import seeds without expiry now set all replicas' clocks back by a day before each later import. The test then passed. Another model read both changes, and found them as strict as before.
 
-`packs_that_an_upload_replaces_stay_and_are_evicted_first` asserted that a full cache keeps the previous manifest. It now asserts, as exactly, that this leaves with the replaced packs: a VM's directory has a copy of its base's manifest.
+`packs_that_an_upload_replaces_stay_and_are_evicted_first` asserted that a full cache keeps the previous manifest. It now asserts, as exactly, that this leaves with the replaced packs: a VM's directory has a copy of its base's manifest. Another model found it as strict.
 
-`test_exec_and_shell_pass_input_output_and_exit_codes` expected a terminal for a piped `session shell`, which [truncated long lines](bugs/shell-truncates-long-input-line.md). It now makes that assertion with a terminal as the input, and also checks the piped shell's exact output. No other model has checked this change.
+`test_exec_and_shell_pass_input_output_and_exit_codes` expected a terminal for a piped `session shell`, which [truncated long lines](bugs/shell-truncates-long-input-line.md). It now makes that assertion with a terminal as the input, and also checks the piped shell's exact output. Another model found it stricter.
 
 `load_is_not_promoted_during_the_faults_of_a_first_answer` compared downloaded bytes, which changed with the bulk window. Its replacement, `load_is_promoted_after_the_faults_of_a_first_answer_and_during_those_of_a_scan`, counts the promotions themselves.
+Another model found it exact about the time of a promotion, but **weaker** about its effect: nothing in it bounds the bytes that compete with a first answer. Both tests are newer than 6fcb6894. To restore: also bound those bytes, with a fixed window.
+
+## Promises that changed after 6fcb6894
+
+No sentence about the loss of saved data or about isolation became weaker. These did:
+
+| Document | Before | Now | To restore |
+|---|---|---|---|
+| `sandboxes.md`, migration | A long transfer ended, and delayed the checkpoint | It is aborted after eight restarts, and a drain evicts the VM. A restart needs a second free slot. | Keep the destination's pages across a checkpoint |
+| `sandboxes.md`, drains | A destination kept an eighth or a quarter free for resumes | A sixteenth while the source's uploads are fast. Unused VMs of other hosts are evicted early, and busy VMs without a destination wait 15 s. | The former reserve, at the cost of evicting busy VMs |
+| `storage.md`, unsaved age | A checkpoint did not wait for a stalled cache disk | It waits if that disk has the only intact copy of a page that it must rewrite | Intended: the alternative loses the page, and 6fcb6894 waited too |
+| `storage.md`, background I/O | No scrub was documented to precede read-backs, and uploads placed the working set in its own packs | A scrub that is behind precedes them, unless the host is short of slots. The window can fall to 1/64 of a connection. For 30 s after slow PUTs, snapshots take more requests to resume. | Each is a trade for the latency of returns |
+| `api.md`, expiry | A drained session expired after another timeout | One that is drained before an upgrade's switch stays until its next resume, which may never come. Nothing expires without the store, a healthy host or, for a timeout, the host's URL. | Start that timeout at the switch, once a pause can be told from a drain |
+| `api.md`, limits | A page had `limit` sessions, and no limit on tag changes was stated | A page ends at about 8 MB of policies, which an earlier router mishandles. A request has at most 2,000 tag changes. | Intended bounds; the changelog has the step for pages |
+| `configuration.md`, limits | Requests that waited for the store shared the general limit | Beyond their own they get 503, even if committed | Intended: they no longer block resumes |
+| `cells.md` | A replay with a gap left a cell open, and a tenant could be created while a later cell was down | API keys get 503 until `cell sync`, and no tenant is created. A tenant with sessions that only a later cell has fails `cell sync`. | Intended: availability is traded for consistency |
+| `deploy.md`, `recovery.md` | 0.4 KiB per idle session | 2 KiB with a policy above 512 bytes, and twice the memory in a large recovery | The former figure was not met either |
+| `e2b.md`, `configuration.md` | A hold lasted 30 s, and a piped `shell` had a terminal | A resume from a snapshot ends all holds, and a piped `shell` has none | Intended: a gap is still an error, and the changelog has the step for `shell` |
+
+`concepts.md` no longer says that a migration can add to `max_unsaved_age`. Its last round still can, and so can a whole transfer after a slow checkpoint; `storage.md` and `sandboxes.md` say so.
