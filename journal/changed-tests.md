@@ -83,3 +83,5 @@ No sentence about the loss of saved data or about isolation became weaker. These
 | `e2b.md`, `configuration.md` | A hold lasted 30 s, and a piped `shell` had a terminal | A resume from a snapshot ends all holds, and a piped `shell` has none | Intended: a gap is still an error, and the changelog has the step for `shell` |
 
 `concepts.md` no longer says that a migration can add to `max_unsaved_age`. Its last round still can, and so can a whole transfer after a slow checkpoint; `storage.md` and `sandboxes.md` say so.
+
+`running-vms.toml` was added with a cache policy that [was then removed](running-vms-in-the-cache.md#decision). Its three bounds on hits and downloads are now expected failures, capped near the measured 43, 29 and 22.1 GB. No other model has checked this change.

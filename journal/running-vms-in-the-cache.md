@@ -68,9 +68,10 @@ The policy moves a download from a return to an eviction, which holds a slot. It
 | Six hosts cut off | 576 / 2,640 | 936 / 22,100 |
 | Slow link to the store | 8 of 337 returns time out | 139 of 370 |
 
-The slowest returns of the last two rows waited for slots behind read-backs of 44 to 88 s. The builds differ in more than this policy, so that is the evidence for the cause; no run on those hosts isolated it.
+A roll of full-size sandboxes also timed out 63 of 266 returns, against none, and 16 times the reference load 152 of 522.
+The slowest returns of those and of the last two rows waited for slots behind read-backs of 44 to 88 s. The builds differ in more than this policy, so that is the evidence for the cause; no run on those hosts isolated it.
 The bound reacts only after the packs have left. A p99 that is 1.5 times better without a fault does not pay for one that is 8 times worse with one, so the policy is gone, and the hit rate's target is missed.
-Read-backs still fill the cache, and replaced manifests still leave first. To try again, limit the bytes that a host owes to read-backs before it evicts them, or let an evicting VM give up its slot.
+`running-vms.toml` now has 43 returns from the store of 72, first ones included, and 22.1 GB. Read-backs still fill the cache, and replaced manifests still leave first. To try again, limit the bytes that a host owes to read-backs before it evicts them, or let an evicting VM give up its slot.
 
 ## Two drains in a row
 

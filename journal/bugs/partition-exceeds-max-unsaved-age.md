@@ -6,7 +6,7 @@ A model that tested the fixes after 0cb8704b named it: a partition of 75 s cost 
 
 **Cause.** Each checkpoint waits for the record of its predecessor, and a rollback used only recorded snapshots.
 
-**A fix was built, and is not merged:** it had too few seeds, and no run of the planted bugs or on QEMU. With it the case lost 1 s. The host stores unreported snapshots on top of the awaited one, and names the newest in a hint. A resume that has consent to a rollback records it first.
+**A fix was built, and is not merged:** it had too few seeds, and no run of the planted bugs or on QEMU. The commit "Keep saving a VM while its host cannot reach the coordinators" has it, and the merge that follows takes none of its changes. With it the case lost 1 s. The host stores unreported snapshots on top of the awaited one, and names the newest in a hint. A resume that has consent to a rollback records it first.
 
 | Rejected, by reasoning | Why |
 |---|---|
