@@ -5,7 +5,7 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 | Subject | Gap |
 |---|---|
 | Keys | A recovery that abandons a bucket revives the keys that were revoked in it, outside a region. An E2B sandbox's tokens outlive the key that created it. |
-| Unsaved work | Checkpoints wait for the coordinators: a partition of 75 s cost 62 s of writes. Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
+| Unsaved work | Checkpoints wait for the coordinators while grants arrive but reports do not, and during a rewrite. Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
 | Speed | In the reduced congested roll, the p99 of cached resumes rose from 0.27 s to 59 s with the new checkpoint schedule (one seed, not traced). Missed resumes fell from 235 to 218. The reduced idle wave takes 16.6 s instead of 12.1 s. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. |
 | Replies | A router and the Rust client buffer a reply, and fail one above 64 MiB although it was applied: that of a fork or batch of about 480 sessions with the largest network policy. A failed create and an identical successful one can both get 201. E2B's `list` gives 400 for a template's tag. Unknown enum variants fail in the Rust client. A batch's first request ignores `--timeout`. |

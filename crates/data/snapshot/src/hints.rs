@@ -1,4 +1,4 @@
-//! Small objects that are overwritten in place, and read only by a recovery without an archived log.
+//! Small objects that are overwritten in place, and read only by a rollback or a recovery without an archived log.
 //!
 //! A late PUT can bring back an earlier value, so a hint only ever adds to the other evidence. One that
 //! is missing or unreadable changes nothing.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use sandplane_lifecycle::{RecordHint, SessionId, SnapshotOrigin, SnapshotRef};
+use sandplane_lifecycle::{RecordHint, SessionId, SnapshotOrigin, SnapshotRef, UnreportedSnapshot};
 use sandplane_runtime::StoreError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,8 @@ const SNAPSHOTS: &str = "snapshots";
 const RECORDS: &str = "records";
 /// The same, from a host of release e5be025f.
 const ROLLBACKS: &str = "rollbacks";
+/// A session's [`UnreportedSnapshot`].
+const UNREPORTED: &str = "unreported";
 const MAX_CONCURRENT_READS: usize = 128;
 const MAX_READ_ATTEMPTS: usize = 4;
 
@@ -45,10 +47,28 @@ impl SnapshotEngine {
         Ok(hints.into_values().collect())
     }
 
+    /// Replaces the hint about the unreported snapshot of `session`.
+    pub async fn write_unreported_hint(
+        &self,
+        session: &SessionId,
+        hint: &UnreportedSnapshot,
+    ) -> Result<(), StallError> {
+        Operation::new(&self.shared).write_hint(UNREPORTED, session.as_str(), hint).await
+    }
+
+    /// Returns that hint.
+    pub async fn read_unreported_hint(
+        &self,
+        session: &SessionId,
+    ) -> Result<Option<UnreportedSnapshot>, StallError> {
+        let key = self.shared.keys.format_hint_key(UNREPORTED, session.as_str());
+        Operation::new(&self.shared).read_hint(&key).await
+    }
+
     /// Deletes the hints about `sessions`.
     pub async fn delete_hints(&self, sessions: &[SessionId]) -> Result<(), StallError> {
         let format_keys = |id: &SessionId| {
-            [SNAPSHOTS, RECORDS, ROLLBACKS]
+            [SNAPSHOTS, RECORDS, ROLLBACKS, UNREPORTED]
                 .map(|kind| self.shared.keys.format_hint_key(kind, id.as_str()))
         };
         self.delete_keys(&sessions.iter().flat_map(format_keys).collect::<Vec<_>>()).await

@@ -226,6 +226,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r23_age_omits_upload_time", P4, "max_unsaved_age_exceeded", 500),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 1000),
     expect_test("r23_drain_suspends_age", UNSAVED_AGE_TEST),
+    expect_test("r23_saves_wait_for_coordinators", UNSAVED_AGE_TEST),
     expect_test("r23_load_waits_for_disk", UNSAVED_AGE_TEST),
     expect_test("r23_migration_read_back_suspends_age", UNSAVED_AGE_TEST),
     expect_test("r23_migrations_cancel_checkpoints", UNSAVED_AGE_TEST),

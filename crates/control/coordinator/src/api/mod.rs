@@ -30,6 +30,7 @@ mod store;
 mod store_waits;
 mod tenant_copies;
 mod tenants;
+mod unreported;
 mod uploads;
 mod verification;
 pub(crate) mod wait;

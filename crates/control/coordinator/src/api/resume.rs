@@ -25,6 +25,7 @@ use super::admission::reserve_wait;
 use super::binding_probe::probe_bindings;
 use super::capacity::propose_vm_start;
 use super::conversions::{describe_death, describe_session, to_api_error};
+use super::unreported::record_unreported_snapshot;
 use super::verification::{
     join_verification, verify_rollback_target, verify_saved_snapshot, wait_for_verification,
 };
@@ -158,6 +159,7 @@ async fn make_active(
         {
             read_recovered_state(node).await?.require_host(host).map_err(to_api_error)?;
         }
+        record_unreported_snapshot(node, id, &request.options).await?;
         let archived_index = node.archive.get_index();
         let Prediction { fence, refusal: predicted_refusal, priority } =
             node.read(|state| predict_resume(state, id, &request, archived_index));

@@ -334,6 +334,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Session(SessionCommand::PostponeExpiry(session))
         | Command::Integrity(IntegrityCommand::RequestVerification(session))
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
+        | Command::Integrity(IntegrityCommand::RecordUnreportedSnapshot { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })
         | Command::Placement(PlacementCommand::EvictEarly { session, .. })
         | Command::Placement(PlacementCommand::Migrate { session, .. })

@@ -233,7 +233,7 @@ impl SessionWatch {
                 || self.migration_start.is_none());
         let is_obstructed = cannot_capture
             || !vm.can_run()
-            || open_capture.is_some_and(|id| !id.is_migration_round())
+            || open_capture.is_some_and(|id| !id.to_stored_id().is_migration_round())
             || assignment.is_save_unarchived
             || self.may_transfer_first;
         if is_obstructed || previous != Some(version) {

@@ -27,6 +27,13 @@ fn create_default_config() -> ClusterConfig {
     config
 }
 
+fn create_long_lease_config() -> ClusterConfig {
+    let mut config = create_default_config();
+    config.timeouts.lease_duration = Duration::from_secs(120);
+    config.timeouts.host_lost_timeout = Duration::from_secs(150);
+    config
+}
+
 /// Each page has its own pack, and a read-back reads one at a time.
 fn create_small_pack_config() -> ClusterConfig {
     let mut config = create_default_config();
@@ -82,6 +89,28 @@ impl Script {
             self.sleep(Duration::from_secs(1)).await;
         };
         join(self.check_periodic_saves(duration, write), action).await;
+    }
+
+    /// Writes once a second for `seconds`, while the VM's host reaches only the store and the clients.
+    async fn write_during_partition(&self, seconds: u64) {
+        let (cluster, route) =
+            (&self.cluster, self.session.open_bound_route(&self.get_session().await).unwrap());
+        for replica in cluster.list_replicas() {
+            cluster
+                .world()
+                .network()
+                .partition(cluster.get_machine(FIRST_HOST), cluster.get_machine(replica));
+        }
+        for index in 0..seconds {
+            let range =
+                ByteRange { device: Device::Memory, offset: index % 8 * 4096, length: 4096 };
+            let write = GuestRequest::Write(Extent {
+                range,
+                fill: Fill { key: 1000 + index, entropy: Entropy::MAX },
+            });
+            self.session.send_guest_request(&route, write).await.unwrap();
+            self.sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// Saves pages whose read-back then takes over a minute.
@@ -415,5 +444,47 @@ fn frequent_resumes_of_an_active_session_delay_no_checkpoint() {
             }
         };
         script.check_saves_during(duration, resume_repeatedly).await;
+    });
+}
+
+#[test]
+fn a_host_that_dies_in_a_partition_from_the_coordinators_loses_at_most_the_age() {
+    // Without a checkpoint before the partition, the session is `dead` until its resume.
+    for (seconds, is_saved) in [(40, true), (75, true), (110, true), (75, false)] {
+        let bug =
+            ("r23_saves_wait_for_coordinators", if is_saved { "writes are lost" } else { "dead" });
+        run_with_bug(&create_long_lease_config(), bug, async |script| {
+            if is_saved {
+                script.save_checkpoint().await;
+            }
+            script.cluster.allow_lease_expiry();
+            script.write_during_partition(seconds).await;
+            script.cluster.cut_power(FIRST_HOST);
+            script.sleep(Duration::from_secs(160)).await;
+            let epoch = Some(script.get_session().await.epoch);
+            let request = ResumeSession { allow_rollback: true, epoch, ..ResumeSession::default() };
+            script
+                .client
+                .resume_session(&script.id, &request)
+                .await
+                .expect("the session is not dead");
+            let lost_count = 1 + seconds - script.read_write_sequence().await;
+            assert!(lost_count < MAX_AGE_SECONDS, "{lost_count} writes are lost");
+            script.cluster.world().network().heal();
+            script.cluster.start_node(FIRST_HOST);
+        });
+    }
+}
+
+#[test]
+fn checkpoints_stay_incremental_after_unreported_snapshots() {
+    let expected_order =
+        ["unreported snapshot stored", "SnapshotStored", "is_incremental: true", "SnapshotStored"];
+    run_script(&create_long_lease_config(), &expected_order, async |script| {
+        script.save_checkpoint().await;
+        script.write_during_partition(75).await;
+        script.cluster.world().network().heal();
+        script.sleep(MAX_AGE).await;
+        assert_eq!(script.count_writes_lost_in_crash().await, 0);
     });
 }

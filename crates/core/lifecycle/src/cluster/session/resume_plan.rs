@@ -93,7 +93,7 @@ impl ClusterState {
         }
     }
 
-    fn check_rollback_consent(
+    pub(crate) fn check_rollback_consent(
         &self,
         session: &Session,
         options: &ResumeOptions,
