@@ -313,11 +313,13 @@ def print_overview(results: Results, name: str, start: float, end: float) -> Non
         latencies = (r.get("latency", math.inf) for r in returns if r["class"] == source)
         cells.append(f"{source} {count}: {format_pair(latencies)}")
     print(f"{name}: {'; '.join(cells)} ms")
+    answer_count = sum("latency" in r for r in results.select_records("return", "time", start, end))
     evictions = list_evictions(results, results.select_records("idle_timeout", "due", start, end))
     stores, scale = ("store", "marker", "archive"), (end - start) / 1024
     installed_gib = sum_rates("host_installed_kib_total", "host") / 2**20
     print(
         f"  hits {100 * counts['own cache'] / max(len(returns), 1):.0f}%,"
+        f" answers {answer_count / (end - start):.1f}/s,"
         f" moved {sum(record['host'] != record['previous_host'] for record in returns)},"
         f" no idle session {len(results.select_records('no_idle_session', 'time', start, end))},"
         f" eviction {format_pair(each['Retire'] - each['due'] for each in evictions)} ms;"
