@@ -188,3 +188,4 @@ Half of the VMs get a request every 6 s, and all write in the background. The st
 One wrong guess: the wide cluster was sized for the coordinators to limit the setup and the higher rates. They served 1,120 returns a second, and stalled at 70.
 
 The next two clusters repeat the wide and the deep run on the changed code. Does a roll of 6,000 VMs still stall the replicas, and does the marker still limit the load? Does a fleet of full-size sandboxes still decay, and collapse in a roll?
+[The table after the changes](where-the-time-goes-after.md) has the answers.
