@@ -85,3 +85,6 @@ No sentence about the loss of saved data or about isolation became weaker. These
 `concepts.md` no longer says that a migration can add to `max_unsaved_age`. Its last round still can, and so can a whole transfer after a slow checkpoint; `storage.md` and `sandboxes.md` say so.
 
 `running-vms.toml` was added with a cache policy that [was then removed](running-vms-in-the-cache.md#decision). Its three bounds on hits and downloads are now expected failures, capped near the measured 43, 29 and 22.1 GB. No other model has checked this change.
+
+`sessions_of_a_lost_zone_continue_after_one_confirmation` failed once at a load of 100, because a write that it expects to lose was saved. The log has three snapshots for one checkpoint, whose first upload took 553 ms: longer than the client's hedge delay.
+Its client now has one replica's URL, so that it sends one request. The assertions are unchanged. No other model has checked this change, and other tests that expect a loss may have the same race.

@@ -1,11 +1,11 @@
 //! A zone that stalls, dies and returns with its old disks.
 
-use sandplane_client::Device;
+use sandplane_client::{Client, Device};
 use sandplane_lifecycle::{HostState, RollbackPolicy};
 use sandplane_protocol::api::CreateSession;
 use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
 
-use crate::support::{Sandbox, TestCluster, wait_until};
+use crate::support::{Sandbox, TestCluster, create_runtime, wait_until};
 
 #[tokio::test]
 async fn sessions_of_a_lost_zone_continue_after_one_confirmation() {
@@ -14,7 +14,10 @@ async fn sessions_of_a_lost_zone_continue_after_one_confirmation() {
         (options.host_count, options.zone_count) = (4, 2);
     })
     .await;
-    let client = &cluster.client;
+    // A slow checkpoint is hedged to the other replicas, and each hedge can save a later write.
+    let mut config = cluster.create_client_config();
+    config.coordinator_urls.truncate(1);
+    let client = &Client::new(create_runtime(), config).unwrap();
     let mut sandboxes = Vec::new();
     for index in 0..8 {
         let request = CreateSession {
