@@ -4,8 +4,9 @@ use sandplane_client::{Client, Device};
 use sandplane_lifecycle::{HostState, RollbackPolicy};
 use sandplane_protocol::api::CreateSession;
 use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
+use sandplane_runtime_tokio::create_runtime;
 
-use crate::support::{Sandbox, TestCluster, create_runtime, wait_until};
+use crate::support::{Sandbox, TestCluster, wait_until};
 
 #[tokio::test]
 async fn sessions_of_a_lost_zone_continue_after_one_confirmation() {
