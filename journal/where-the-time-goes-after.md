@@ -94,3 +94,17 @@ Records were copied off the machines during the step of 280. All 1,446,368 wide 
 5. A cached return's [own steps](cached-return-steps.md) did not get shorter.
 
 The hard cases and the deep run used about 205 core-hours, and the wide run 175.
+
+## The code without that cache policy, on one machine
+
+`run_local.py` with `local-large.toml`, whose phases were shortened to 2, 5, 5 and 10 s, alternately on a 32-core machine. A phase has 22 to 74 returns, so its p99 is its maximum.
+The hypervisor withheld 1 and 14 CPU seconds in the first pair, about 100 in the second and 320 to 549 in the third. No answer was wrong.
+
+| p50 / p99 ms, three runs | 0cb8704b | ebf3604e |
+|---|---|---|
+| Steady | 57 / 145; 96 / 197; 96 / 275 | 67 / 206; 76 / 268; 79 / 222 |
+| Idle wave | 55 / 209; 164 / 424; 124 / 301 | 65 / 211; 84 / 212; 93 / 1,618 |
+| The roll's first 10 s | 79 / 272; 106 / 660; 201 / 997 | **104 / 1,081; 361 / 1,497; 588 / 2,608** |
+| Hosts empty, s | 7.3; 7.4; 9.7 | 2.4; over 10; 7.8 |
+
+**Returns in this overfull roll are slower in each pair, and that is not traced.** The first suspect is the drain's smaller reserve of slots, which raised the p50 in its own comparison too.
