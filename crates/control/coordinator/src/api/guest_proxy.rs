@@ -66,7 +66,7 @@ pub(super) async fn proxy_guest_request(
     {
         result = match check_host_refusal(response).await {
             Err(error) if error.code == ErrorCode::StaleEpoch => {
-                match wait_for_migration(&node, &session).await {
+                match wait_for_migration(&node, &path.id, &session).await {
                     Some(migrated) => {
                         record_coverage("guest_request_followed_migration");
                         session = migrated;
@@ -119,8 +119,13 @@ async fn copy_small_request(node: &Node, request: Request) -> (Request, Option<R
 }
 
 /// Returns the session once its new host serves it, if a migration has replaced the binding of `previous`.
-async fn wait_for_migration(node: &Node, previous: &api::Session) -> Option<api::Session> {
-    let (id, epoch) = (&previous.id, previous.epoch);
+/// `id` is the stored name. `previous.id` lacks the tenant, so it would name a session of the default one.
+async fn wait_for_migration(
+    node: &Node,
+    id: &SessionId,
+    previous: &api::Session,
+) -> Option<api::Session> {
+    let epoch = previous.epoch;
     let has_migrated = |_: &_, session: &Session| {
         (session.epoch() > epoch).then(|| Ok(session.has_migrated_from(epoch)))
     };

@@ -1,12 +1,15 @@
-//! A revoked key opens nothing, also through what it began or received earlier (R41).
+//! A key opens only its tenant. A revoked one opens nothing, also through what it began or received earlier (R41).
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use sandplane_client::Client;
-use sandplane_lifecycle::{KeyHash, SessionId, TenantName};
+use sandplane_lifecycle::{KeyHash, ScopedName, SessionId, TenantName};
 use sandplane_protocol::ErrorCode;
-use sandplane_protocol::api::{DeleteItem, ForkSession, KeySettings, hash_api_key};
+use sandplane_protocol::api::{
+    DeleteItem, ForkSession, KeySettings, MigrateSession, SetTenant, hash_api_key,
+};
 
 use crate::script::{FIRST_HOST, Script, create_config, run_script};
 
@@ -67,5 +70,34 @@ fn batch_starts_no_item_after_the_revocation_of_its_key() {
         let (_, count_at_reply) = join(client.delete_sessions(&items), revoke_key).await;
         assert!(count_at_reply < items.len());
         assert_eq!(count_deleted(), count_at_reply);
+    });
+}
+
+#[test]
+fn request_that_follows_a_migration_stays_in_its_tenant() {
+    run_script(&create_config(), &[], async |script| {
+        let (secret, tenant) = ("a".repeat(40), "acme".parse::<TenantName>().unwrap());
+        script.client.set_tenant(&tenant, SetTenant::default()).await.unwrap();
+        let hash = hash_api_key(&secret).unwrap();
+        script.client.add_key(&tenant, &hash, &KeySettings::default()).await.unwrap();
+        let client = script.client.with_token(secret.parse().unwrap(), tenant.clone());
+        let epoch = client.create_session(&script.build_create_request()).await.unwrap().epoch;
+        // The default tenant's session has the same id, one write, and a migration from the same epoch.
+        assert_eq!(script.get_session().await.epoch, epoch);
+        script.migrate().await.unwrap();
+        let is_done = Cell::new(false);
+        let migrate = async {
+            let (id, request) =
+                (script.id.qualify(&tenant).unwrap(), MigrateSession { epoch, host: None });
+            script.client.migrate_session(&id, &request).await.unwrap();
+            is_done.set(true);
+        };
+        let read_until_done = async || {
+            let guest = client.open_proxied_guest(&script.id);
+            while !is_done.get() {
+                assert_eq!(guest.get_status().await.unwrap().write_sequence, 0);
+            }
+        };
+        join(migrate, join_all((0..4).map(|_| read_until_done()))).await;
     });
 }
