@@ -1,10 +1,12 @@
-# Failing `swarm` seeds at 6176db35
+# Failing `swarm` seeds that were errors of the monitor
 
-Open, and none has a directed test. A sweep from seed 6000000 was stopped after nine minutes, some time after it had reported seed 6016019. Replay one with `sandplane sim --scenario swarm --seed N`.
+A sweep of 6176db35 failed six of about 16,000 seeds, and another model's sweep of 0cb8704b six of 40,000. That model traced all twelve. A sweep of e7ce248b failed two of 4,000.
+Any change of simulated code changes what a seed does, so each fails only on its commit.
 
-| Seeds | Check | What is known |
-|---|---|---|
-| 6000359 | `answered_writes_not_saved` | Probably the checker. VM 2 of session `r0-2` was lost with two unsaved writes, and the client accepted the rollback. The rollback's VM was activated at 91.3 s, and evicted before it ran. At a second recovery the monitor still compared the saved snapshot with the answers of VM 2. |
-| 6012990 | `drained_with_only_copy` | [An error of the monitor](monitor-counts-released-pin.md). It was first taken for a possible loss: the host stored the template's pack again from its cache at 19.0 s. A fault damaged the template's frames from 28.8 s, the drain began at 29.5 s, and the host was `drained` at 30.9 s. Whether its scrub read the pack before that damage was not established. |
-| 6002559, 6015699, 6016019 | `not_recovered` | The recovery is still in `Archiving` at its bound. Earlier seeds stayed in `Fencing`. |
-| 6001039 | `needless_expiry` | Session `family-5` became unreachable although no fault ended its lease. |
+| Seeds | Check | Cause | Change |
+|---|---|---|---|
+| 6000359 | `answered_writes_not_saved` | The client had accepted a rollback, whose VM was activated, saved and evicted without having run. At a second recovery the monitor still compared the saved snapshot with the answers of the VM before it. | The monitor keeps an activated VM that wrote the recovered snapshot. |
+| 6012990 | `drained_with_only_copy` | [It counted a released pin](monitor-counts-released-pin.md). This was first taken for a possible loss. | Corrected there |
+| 6002559, 6015699, 6016019, 8003199 and three others | `not_recovered` | A replay lists the archive three times, one page at a time. These stores have slow pages, of two keys in the first six, and the bound omitted that. | The bound includes those requests, counted from the archive's keys. |
+| 8001909 | `unbound_vm_can_run` | A replay's archive lacked the adoption of a VM, so the recovered session required a rollback while that VM ran on its former lease. Rollbacks wait for that lease's end, but the monitor allowed this only until it had checked the replay. | A session that requires a rollback or is dead may have such a VM until then. A deleted one may not, and no second VM may run. |
+| 6001039 and three others | `needless_expiry` | The lease was under 2 s and the leader's clock 40% fast, so an agent's restart after a recovery outlasted it. | None. It was not seen after lease timers began to pause for a registration. |

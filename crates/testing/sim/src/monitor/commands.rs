@@ -205,7 +205,10 @@ impl Monitor {
                 ),
                 change.check_loss(truth, is_lease_command && self.world.now() < *expiry_deadline),
                 check_clean_idle(truth, record),
-                check_running_vms(truth, Some(record)),
+                check_running_vms(
+                    truth,
+                    Some(record).filter(|it| !truth.may_run_on_former_lease(committed, it)),
+                ),
             ] {
                 self.report_result(Some(id), result);
             }
