@@ -107,7 +107,7 @@ E2B's own tests of forks and snapshots pass on QEMU guests, 14 of 15. The other 
 Unpacking each layer over the previous ones, and deleting what its whiteouts name, is the obvious way. But a lower layer's symbolic link then redirects
 an upper layer's deletion to the builder's own files. So the layers are merged as archives, in two passes, and the existing unpacking of one archive
 follows. That decompresses each layer twice; the cost was not measured. A hard link must keep the contents that its target had in its own layer, so the
-merge maps each path to an entry, and writes an entry under the first path that still has it.
+merge maps each path to an entry, and writes an entry under the first path that still has it. [Symbolic links and whiteouts](bugs/image-layers-ignore-symbolic-links.md) are resolved in that map.
 
 ## Entries, lenders and roots
 
