@@ -45,6 +45,15 @@ pub(crate) fn is_reachable(settings: &GatewaySettings, address: SocketAddrV4) ->
     !is_denied || settings.allowed_ranges.iter().any(|range| range.contains(address))
 }
 
+/// Returns whether `address` is one of the cluster's, and the operator has made no exception for it.
+pub(crate) fn is_refused_cluster_address(
+    settings: &GatewaySettings,
+    address: SocketAddrV4,
+) -> bool {
+    settings.cluster_ranges.iter().any(|range| range.contains(address))
+        && !is_reachable(settings, address)
+}
+
 /// A guest has its own loopback interface, so it names the host's by the gateway's address.
 pub(crate) fn to_host_address(address: SocketAddrV4) -> SocketAddrV4 {
     match *address.ip() {

@@ -45,9 +45,14 @@ impl<H: HostNetwork> Gateway<H> {
         self.egress.policy = policy;
     }
 
-    /// Replaces [`GatewaySettings::cluster_ranges`] for later connections.
+    /// Replaces [`GatewaySettings::cluster_ranges`], and resets the connections that the filter now refuses.
     pub fn set_cluster_ranges(&mut self, ranges: Vec<crate::AddressRange>) {
         self.egress.settings.cluster_ranges = ranges;
+        let settings = &self.egress.settings;
+        for flow in self.tcp_flows.values_mut().filter(|flow| flow.reaches_cluster(settings)) {
+            flow.abort(&mut self.link, self.egress.now());
+        }
+        self.udp_flows.end_cluster_flows(settings);
     }
 
     /// Handles one Ethernet frame from the guest. An invalid one is dropped.

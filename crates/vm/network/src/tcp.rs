@@ -169,6 +169,10 @@ impl<H: HostNetwork> TcpFlow<H> {
         ) && self.check_policy(policy) != Verdict::Allow
     }
 
+    pub(crate) fn reaches_cluster(&self, settings: &crate::GatewaySettings) -> bool {
+        crate::filter::is_refused_cluster_address(settings, self.destination)
+    }
+
     /// Does everything that needs no waiting.
     pub(crate) fn poll(&mut self, link: &mut Link, egress: &mut Egress<H>) {
         loop {

@@ -32,6 +32,11 @@ impl<H: HostNetwork> UdpFlows<H> {
         Self { flows: BTreeMap::new(), lookups: Vec::new() }
     }
 
+    pub(crate) fn end_cluster_flows(&mut self, settings: &crate::GatewaySettings) {
+        self.flows
+            .retain(|key, _| !crate::filter::is_refused_cluster_address(settings, key.destination));
+    }
+
     /// Drops a datagram that is refused, or for which there is no bandwidth.
     pub(crate) fn send_datagram(&mut self, egress: &mut Egress<H>, key: FlowKey, payload: &[u8]) {
         if key.destination == RESOLVER_ADDRESS {

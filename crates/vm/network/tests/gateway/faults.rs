@@ -156,3 +156,18 @@ fn mutated_frames_reach_no_refused_address() {
         }
     }
 }
+
+#[test]
+fn new_address_of_the_cluster_ends_its_open_connections() {
+    let mut fixture = Fixture::default();
+    for (index, address) in ["203.0.113.1:7405", "203.0.113.2:7405"].into_iter().enumerate() {
+        fixture.connect(address, b"request");
+        fixture.wait_for_peer(2 * index);
+        fixture.send_datagram(1024, address, b"datagram");
+        fixture.wait_for_peer(2 * index + 1);
+    }
+    fixture.run_steps(20);
+    fixture.gateway.set_cluster_ranges(vec![parse("203.0.113.1")]);
+    let is_dropped = |index| fixture.get_peer(index).state.borrow().is_dropped;
+    assert_eq!([0, 1, 2, 3].map(is_dropped), [true, true, false, false]);
+}
