@@ -256,9 +256,14 @@ impl Process {
         loop {
             let event = read_event(&self.agent, events).await?;
             let decode = |name| BASE64_STANDARD.decode(event["data"][name].as_str().unwrap_or(""));
-            write_stdout(&[decode("stdout")?, decode("pty")?].concat()).context(OutcomeUnknown)?;
-            let result = io::stderr().write_all(&decode("stderr")?);
-            result.context("cannot write to standard error").context(OutcomeUnknown)?;
+            let (stdout, stderr) =
+                ([decode("stdout")?, decode("pty")?].concat(), decode("stderr")?);
+            // A reader that pauses must not stop this task from forwarding signals and input.
+            let write_output = move || {
+                write_stdout(&stdout)?;
+                io::stderr().write_all(&stderr).context("cannot write to standard error")
+            };
+            tokio::task::spawn_blocking(write_output).await?.context(OutcomeUnknown)?;
             match event["end"]["exitCode"].as_i64().map(u8::try_from) {
                 None => {}
                 Some(Ok(0)) => return Ok(()),

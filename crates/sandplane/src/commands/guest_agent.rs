@@ -114,7 +114,8 @@ impl GuestAgent {
         let session = &mut *self.session.lock();
         let is_same_guest =
             latest.binding.is_some() && latest.rollback_count == session.rollback_count;
-        if is_same_guest && latest.epoch > session.epoch {
+        // A rotation of the node token changes the binding within an epoch.
+        if is_same_guest && latest.epoch >= session.epoch {
             *session = latest;
         }
         is_same_guest
@@ -164,7 +165,8 @@ impl GuestAgent {
             }
             // A request that waits for its command can be cut by any number of migrations.
             let now = self.runtime.now();
-            deadline.take_if(|_| now - start_time > MAX_RETRY_DELAY);
+            let is_cut = result.as_ref().is_err_and(anyhow::Error::is::<OutcomeUnknown>);
+            deadline.take_if(|_| is_cut && now - start_time > MAX_RETRY_DELAY);
             if now >= *deadline.get_or_insert(now + REPEAT_TIMEOUT) || !self.refresh_binding().await
             {
                 return result;

@@ -23,6 +23,7 @@ mod dev;
 mod diagnostics;
 mod e2b;
 mod eviction;
+mod exec;
 mod failures;
 mod forks;
 mod host_faults;
