@@ -23,7 +23,7 @@ use sandplane_testpoint::record_coverage;
 
 use super::admission::{attach_permit, check_key_fence, release_slots};
 use super::resume::{ResumeRequest, resume, wait_for_applied_binding};
-use super::wait::{HOST_TIMEOUT, wait_for_session};
+use super::wait::{HOST_TIMEOUT, TRANSFER_TIMEOUT, wait_for_session};
 use crate::node::Node;
 
 /// `/v1/sessions/{id}/guest`
@@ -70,6 +70,15 @@ pub(super) async fn proxy_guest_request(
                     Some(migrated) => {
                         record_coverage("guest_request_followed_migration");
                         session = migrated;
+                        forward(&session, copy).await
+                    }
+                    None => Err(error),
+                }
+            }
+            Err(error) if error.code == ErrorCode::NotServing => {
+                match wait_for_long_migration(&node, &path.id, &session).await {
+                    Some(latest) => {
+                        session = latest;
                         forward(&session, copy).await
                     }
                     None => Err(error),
@@ -135,6 +144,29 @@ async fn wait_for_migration(
     let (session, _) = wait_for_applied_binding(node, id).await.ok()?;
     (session.binding.is_some() && session.rollback_count == previous.rollback_count)
         .then_some(session)
+}
+
+/// Like [`wait_for_migration`], for a migration that has outlasted its source's hold of a request. Returns
+/// `previous` if it is aborted.
+async fn wait_for_long_migration(
+    node: &Node,
+    id: &SessionId,
+    previous: &api::Session,
+) -> Option<api::Session> {
+    let epoch = previous.epoch;
+    let is_migrating =
+        |session: &Session| session.epoch() == epoch && session.get_migration_vms().is_some();
+    let session = node.read(|state| state.get_session(id))?;
+    if !is_migrating(&session) && !session.has_migrated_from(epoch) {
+        return None;
+    }
+    // The request's copy stays in memory meanwhile.
+    let _permit = node.admission.guest_requests.admit_request().ok()?;
+    let is_aborted = |_: &_, it: &Session| (!is_migrating(it)).then(|| Ok(it.epoch() == epoch));
+    match wait_for_session(node, id, (TRANSFER_TIMEOUT, "the migration"), is_aborted).await.ok()? {
+        true => Some(previous.clone()),
+        false => wait_for_migration(node, id, previous).await,
+    }
 }
 
 /// Returns a fence that closes once this replica has applied a rollback beyond `rollback_count`, or the

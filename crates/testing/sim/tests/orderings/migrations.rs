@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join;
 use sandplane_client::{ClientError, Guest};
-use sandplane_lifecycle::{HostState, SessionState, VmEvent};
-use sandplane_protocol::api::{MigrateSession, Session};
+use sandplane_lifecycle::{HostState, SessionId, SessionState, VmEvent};
+use sandplane_protocol::api::{CreateSession, MigrateSession, Session};
 use sandplane_protocol::migration::MIGRATION_PATH;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::{ClusterConfig, Node};
@@ -109,6 +109,52 @@ fn held_requests_follow_the_vm_within_50_ms() {
             futures::future::join_all(guests.iter().map(|it| script.measure_pause(it, &is_done)));
         let (pauses, ()) = join(pauses, migrate).await;
         assert!(pauses.iter().all(|&pause| pause < Duration::from_millis(50)), "{pauses:?}");
+    });
+}
+
+#[test]
+fn proxy_delivers_a_request_whose_hold_ends_before_the_last_round() {
+    // Each of 32 pages takes a request of 2.5 s, and four run at once.
+    let config = ClusterConfig { migration_read_bytes: 4096, ..create_config() };
+    run_script(&config, &[], async |script| {
+        let (cluster, size) = (&script.cluster, Some(32 * 4096));
+        let (id, is_done) = ("large".parse::<SessionId>().unwrap(), Cell::new(false));
+        let request =
+            CreateSession { id: id.clone(), memory_bytes: size, ..script.build_create_request() };
+        let epoch = script.client.create_session(&request).await.unwrap().epoch;
+        script.delay_migration_requests(Duration::from_millis(2500));
+        let migrate = async {
+            script
+                .client
+                .migrate_session(&id, &MigrateSession { epoch, host: None })
+                .await
+                .unwrap();
+            is_done.set(true);
+        };
+        // Unlike the client, this repeats nothing.
+        let write_pages = async {
+            let (mut max_latency, mut write_count) = (Duration::ZERO, 0_u8);
+            while !is_done.get() {
+                write_count = write_count.wrapping_add(1);
+                let offset = u32::from(write_count % 2) * 16 * 4096;
+                let url = cluster.resolve_node(Node::Leader).to_url();
+                let request = http::Request::put(format!(
+                    "{url}/v1/sessions/{id}/guest/memory?offset={offset}"
+                ))
+                .header(
+                    "authorization",
+                    cluster.create_client_config().api_token.to_header_value(),
+                );
+                let request = request.body(vec![write_count; 16 * 4096].into()).unwrap();
+                let start_time = cluster.world().now();
+                assert_eq!(cluster.client_runtime().send(request).await.unwrap().status(), 200);
+                max_latency = max_latency.max(cluster.world().now() - start_time);
+                script.sleep(Duration::from_millis(500)).await;
+            }
+            max_latency
+        };
+        let max_latency = join(write_pages, migrate).await.0;
+        assert!(max_latency > Duration::from_secs(15), "{max_latency:?}");
     });
 }
 
