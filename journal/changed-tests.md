@@ -96,3 +96,4 @@ The detailed `fleet-roll` with seed 1 measures a `changing_resume_p50_seconds` o
 | Test | Change | Reason | Strictness |
 |---|---|---|---|
 | `swarm`: `not_recovered`, `unbound_vm_can_run` and `answered_writes_not_saved` | [Three false alarms](bugs/swarm-seeds-of-the-final-code.md) | The product was right in each seed | Each exempts one state |
+| `overview_reports_a_dead_host_until_it_is_drained` | Expects `no_ready_host` while its only host is drained, and no problem after an undrain | It expected no problem, which was [the bug](bugs/dashboard-hides-missing-capacity.md) | Stricter |

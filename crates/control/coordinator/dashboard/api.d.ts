@@ -34,6 +34,7 @@ export interface Overview {
   deleted_count: number;
   rollback_required_count: number;
   are_resumes_partial: boolean;
+  are_counts_unknown: boolean;
   hosts: Host[];
   replicas: Replica[];
   resumes: { count: number; p50_seconds: number; p99_seconds: number; max_seconds: number } | null;

@@ -108,6 +108,9 @@ test("an operator watches a drain and reads a session's history", async (context
   await waitForText("#history", "drain");
   await waitForText("#history", /:\d\d\.\d{3}.*active after [\d,]+ ms/);
   await waitForText("#history .problem", "rejected: epoch 1");
+  assert.equal(await page.textContent("#history-note"), "");
+  await page.fill("#session-id", "s");
+  assert.doesNotMatch((await page.textContent("#history")) ?? "", /drain/);
   await submitInput("#session-id", "<i>s2</i>");
   await waitForText("#history-error", "<i>s2</i>");
   for (const id of [".", ".."]) {
@@ -194,4 +197,26 @@ test("the page shows dead hosts, and the sessions that need a rollback", async (
   });
   await page.locator("#problems").waitFor({ state: "hidden" });
   runCli("fleet status");
+});
+
+test("the page shows a fleet without a ready host, and the limits of its figures", async (context) => {
+  const { cluster, page, runCli, waitForText, submitInput } = await openDashboard(context);
+  await submitInput("#token", cluster.api_token);
+  for (const { id } of cluster.hosts) runCli(`fleet drain ${id}`);
+  await waitForText("#problems .error", "every live host is draining or drained");
+  assert.throws(() => runCli("fleet status"), /no session can start or resume/);
+
+  /** Adds `fields` to each response for `pattern`. @param {string} pattern @param {object} fields */
+  const addFields = (pattern, fields) =>
+    page.route(pattern, async (route) => {
+      const json = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...json, ...fields } });
+    });
+  await addFields("**/history", { is_truncated: true });
+  await submitInput("#session-id", "s1");
+  await waitForText("#history-note", "no longer retained");
+  await addFields("**/v1/overview", { are_counts_unknown: true });
+  await waitForText("#sessions .active b", "unknown");
+  assert.equal(await page.isVisible("#host-section"), false);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

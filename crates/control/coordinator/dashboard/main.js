@@ -117,7 +117,7 @@ async function loadHistory() {
   await loadView(
     `sessions/${encodeURIComponent(id)}/history`,
     "history-error",
-    (history) => renderHistory(history?.events ?? []),
+    (history) => renderHistory(history?.events ?? [], history?.is_truncated),
     () => id === sessionId,
   );
 }
@@ -193,6 +193,12 @@ getElement("history-form").addEventListener("submit", (event) => {
   getElement("history-error").textContent = sessionId ? "" : `"${id}" is an invalid session id`;
   renderHistory([]);
   void loadHistory();
+});
+
+getElement("session-id").addEventListener("input", () => {
+  sessionId = undefined;
+  getElement("history-error").textContent = "";
+  renderHistory([]);
 });
 
 setToken(sessionStorage.getItem(TOKEN_KEY));

@@ -55,7 +55,8 @@ export function renderOverview(overview) {
   const { sessions, deleted_count, resumes, are_resumes_partial, replicas } = overview;
   getElement("content").hidden = false;
   renderProblems("problems", overview.problems);
-  renderZones(overview.hosts);
+  renderZones(overview.are_counts_unknown ? [] : overview.hosts);
+  getElement("host-section").hidden = overview.are_counts_unknown;
   const counts = {
     ...sessions,
     dead: sessions.dead - deleted_count,
@@ -64,7 +65,10 @@ export function renderOverview(overview) {
   };
   renderCards(
     "sessions",
-    Object.entries(counts).map(([state, count]) => [state, formatCount(count)]),
+    Object.entries(counts).map(([state, count]) => [
+      state,
+      overview.are_counts_unknown ? "unknown" : formatCount(count),
+    ]),
   );
   getElement("resumes-note").textContent = are_resumes_partial
     ? "May be incomplete: a replica is silent, or started in the last 5 minutes."
@@ -141,7 +145,10 @@ function describeResume({ resume_millis, drain_wait_millis }) {
 }
 
 /** @param {HistoryEvent[]} events */
-export function renderHistory(events) {
+export function renderHistory(events, isTruncated = false) {
+  getElement("history-note").textContent = isTruncated
+    ? "Earlier events are no longer retained."
+    : "";
   const rows = events.map((event) => {
     const state = event.rollback_required ? `${event.state} (rollback required)` : event.state;
     const result = event.rejection ? `rejected: ${event.rejection}` : state + describeResume(event);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sandplane_encoding::Numbered;
-use sandplane_lifecycle::{SessionEvent, SessionId};
+use sandplane_lifecycle::{EventCause, SessionEvent, SessionId};
 
 use crate::resume_times::ResumeTiming;
 
@@ -117,6 +117,13 @@ pub(crate) fn merge_events(replicas: impl IntoIterator<Item = Vec<TimedEvent>>) 
     }
     let excess_count = merged.len().saturating_sub(MAX_SESSION_EVENTS);
     merged.into_values().skip(excess_count).collect()
+}
+
+/// Returns whether earlier events than `events` are missing, because the first is not the session's create.
+pub(crate) fn is_history_truncated(events: &[TimedEvent]) -> bool {
+    !events
+        .first()
+        .is_some_and(|it| it.event.cause == EventCause::Create && it.event.rejection.is_none())
 }
 
 #[cfg(test)]

@@ -13,6 +13,9 @@ use crate::api::Host;
 pub struct SessionHistory {
     /// The retained events, oldest first.
     pub events: Vec<HistoryEvent>,
+    /// Whether earlier events are no longer retained.
+    #[serde(default)]
+    pub is_truncated: bool,
 }
 
 /// A transition of a session, or a rejected action.
@@ -57,6 +60,9 @@ pub struct Overview {
     /// Whether the answering replica is not ready, so that `sessions` and `hosts` may be outdated.
     #[serde(default)]
     pub is_stale: bool,
+    /// Whether it has not caught up since its start, so that `hosts` and the counts of sessions mean nothing.
+    #[serde(default)]
+    pub are_counts_unknown: bool,
     /// Whether committed commands are lost, so that session commands are refused until a restore.
     #[serde(default)]
     pub is_log_lost: bool,

@@ -4,7 +4,7 @@ use sandplane_client::Client;
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::inspection::HistoryEvent;
 
-use crate::output::{OutputFormat, format_optional, format_table};
+use crate::output::{OutputFormat, format_optional, format_table, print_diagnostic};
 
 pub(super) async fn show_history(
     client: &Client,
@@ -12,6 +12,9 @@ pub(super) async fn show_history(
     format: OutputFormat,
 ) -> anyhow::Result<()> {
     let history = client.get_session_history(id).await?;
+    if history.is_truncated && !format.is_json() {
+        print_diagnostic(format_args!("warning: earlier events are no longer retained"));
+    }
     let header = ["TIME", "EPOCH", "CAUSE", "HOST", "RESULT"];
     format.print_result(&history, format_table(header, history.events.iter().map(format_event)))
 }

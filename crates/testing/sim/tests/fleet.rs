@@ -287,6 +287,11 @@ fn value_above_max_is_reported_up_to_known_max_and_excuses_no_other_bound() {
         "peak_suspect_hosts = { max = 1, known_max = 3 }\ninitial_active_sessions.max = 0",
     );
     assert_eq!(report.measurements.get("peak_suspect_hosts_exceeds_max"), Some(&1.0));
+    let passed = RunReport { violations: Vec::new(), ..report.clone() };
+    let page = render_report("name", &passed).unwrap();
+    for text in ["passed, with missed bounds", "peak_suspect_hosts is 3; expected at most 1"] {
+        assert!(page.contains(text), "the page lacks {text:?}");
+    }
     assert_eq!(list_rules(&report), ["expectation_not_met"]);
     assert!(report.violations[0].message.contains("initial_active_sessions"));
     let report = run_with_bounds("peak_suspect_hosts = { max = 1, known_max = 2 }");

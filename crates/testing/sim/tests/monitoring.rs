@@ -9,7 +9,7 @@ use http::{Method, StatusCode};
 use rand::Rng;
 use sandplane_client::{Client, ClientConfig, Device};
 use sandplane_lifecycle::{EventCause, HostHealth, HostState, SessionId, SessionState};
-use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::api::{CreateSession, MigrateSession, ResumeSession};
 use sandplane_protocol::json::read_body;
 use sandplane_protocol::{ErrorCode, Token};
 use sandplane_runtime::Body;
@@ -102,6 +102,15 @@ async fn drain_host(client: &Client) {
     client.drain_host(&host.id, host.generation).await.unwrap();
 }
 
+async fn undrain_host(client: &Client) {
+    let host = client.list_hosts().await.unwrap().remove(0);
+    client.undrain_host(&host.id, host.generation).await.unwrap();
+}
+
+async fn list_problem_codes(client: &Client) -> Vec<String> {
+    client.get_overview().await.unwrap().problems.into_iter().map(|problem| problem.code).collect()
+}
+
 fn delay_store_transfers(cluster: &Cluster, delay: Duration) {
     cluster.store().set_cost_model(move |transfer| TransferCost {
         delay: if transfer.key.contains("/sessions/") { delay } else { Duration::ZERO },
@@ -189,6 +198,8 @@ fn overview_reports_a_dead_host_until_it_is_drained() {
         assert_eq!(list_codes().await, ["no_live_host", "rollback_required"]);
         cluster.start_node(HOST);
         cluster.world().sleep(30 * SECOND).await;
+        assert_eq!(list_codes().await, ["no_ready_host"]);
+        undrain_host(client).await;
         assert_eq!(list_codes().await, [""; 0]);
     });
 }
@@ -203,6 +214,8 @@ fn overview_names_the_replica_for_whose_floor_the_others_wait() {
         let overview = client.get_overview().await.unwrap();
         let answers: Vec<_> = overview.replicas.iter().map(|it| it.status.is_some()).collect();
         assert_eq!((answers, overview.is_stale), (vec![true, true, false], true));
+        assert!(overview.are_counts_unknown);
+        assert_eq!(list_problem_codes(client).await, ["no_quorum", "stale"]);
     });
 }
 
@@ -598,4 +611,75 @@ fn uploads_of_a_fleet_above_the_query_limit_are_those_of_its_evicting_hosts() {
         assert!(list.uploads.iter().any(|upload| upload.session == *id), "{list:?}");
         assert_eq!(client.get_activity().await.unwrap().omitted_host_count, 0);
     });
+}
+
+#[test]
+fn resume_that_waits_for_capacity_is_a_problem_and_is_timed_with_its_wait() {
+    let mut config = ClusterConfig { host_count: 1, ..ClusterConfig::default() };
+    config.capacity.max_vms = 1;
+    run_cluster_with(config, async |cluster, client, id| {
+        evict_session(client, id).await;
+        let (other_id, size): (SessionId, _) = ("other".parse().unwrap(), Some(1 << 20));
+        let request = CreateSession {
+            memory_bytes: size,
+            disk_bytes: size,
+            ..CreateSession::new(other_id.clone())
+        };
+        client.create_session(&request).await.unwrap();
+        client.open_guest(&other_id).write(Device::Disk, 0, "unsaved".into()).await.unwrap();
+        cluster.world().sleep(20 * SECOND).await;
+        delay_store_transfers(cluster, 10 * SECOND);
+        let start_time = cluster.world().now();
+        let resume = async {
+            client.resume_session(id, &ResumeSession::default()).await.unwrap();
+            (cluster.world().now() - start_time).as_secs_f64()
+        };
+        let check_problems = async {
+            cluster.world().sleep(8 * SECOND).await;
+            let codes = list_problem_codes(client).await;
+            assert!(codes.contains(&"no_capacity".to_owned()), "{codes:?}");
+            delay_store_transfers(cluster, Duration::ZERO);
+        };
+        let (seconds, ()) = futures::join!(resume, check_problems);
+        assert!(!list_problem_codes(client).await.contains(&"no_capacity".to_owned()));
+        let max_seconds = client.get_overview().await.unwrap().resumes.unwrap().max_seconds;
+        let events = client.get_session_history(id).await.unwrap().events;
+        let millis = events.iter().rev().find_map(|event| event.resume_millis).unwrap();
+        for reported in [max_seconds, f64::from(millis) / 1e3] {
+            assert!(seconds > 8.0 && (reported - seconds).abs() < 1.0, "{reported} of {seconds} s");
+        }
+    });
+}
+
+#[test]
+fn history_says_when_it_lacks_earlier_events() {
+    run_cluster(async |_, client, id| {
+        assert!(!client.get_session_history(id).await.unwrap().is_truncated);
+        let epoch = client.get_session(id).await.unwrap().epoch;
+        for _ in 0..105 {
+            client.open_guest(id).write(Device::Disk, 0, "next".into()).await.unwrap();
+            client.checkpoint_session(id, epoch).await.unwrap();
+        }
+        assert!(client.get_session_history(id).await.unwrap().is_truncated);
+    });
+}
+
+#[test]
+fn migration_keeps_the_age_of_unsaved_work() {
+    for has_write in [false, true] {
+        run_cluster_of(2, async |cluster, client, id| {
+            let epoch = client.get_session(id).await.unwrap().epoch;
+            client.checkpoint_session(id, epoch).await.unwrap();
+            cluster.world().sleep(25 * SECOND).await;
+            if has_write {
+                client.open_guest(id).write(Device::Disk, 0, "next".into()).await.unwrap();
+            }
+            cluster.world().sleep(SECOND).await;
+            client.migrate_session(id, &MigrateSession { epoch, host: None }).await.unwrap();
+            cluster.world().sleep(SECOND).await;
+            let seconds = client.get_activity().await.unwrap().unsaved_age_seconds;
+            let expected = if has_write { 2.0..=3.0 } else { 0.0..=0.0 };
+            assert!(expected.contains(&seconds), "{seconds} s, and has_write is {has_write}");
+        });
+    }
 }

@@ -1,7 +1,6 @@
 //! A session's history, and the state of the whole cluster.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -13,11 +12,11 @@ use sandplane_protocol::inspection::{
 use sandplane_protocol::json::Checked;
 
 use super::conversions::{to_api_error, to_api_host};
-use super::problems::list_problems;
-use crate::history::{TimedEvent, merge_events};
+use super::problems::{MIN_UNPLACED_AGE, list_problems};
+use crate::history::{TimedEvent, is_history_truncated, merge_events};
 use crate::node::Node;
 use crate::peers::{GetStatus, ListEvents, query_replicas};
-use crate::resume_times::RecentResumes;
+use crate::resume_times::{DurationCounts, RecentResumes};
 
 /// List a session's recent transitions and rejected actions.
 #[utoipa::path(
@@ -40,7 +39,11 @@ pub(super) async fn get_session_history(
     if node.read(check_session).is_err() || (is_removable && node.is_ready()) {
         node.read_linearizable(check_session).await??;
     }
-    Ok(Json(SessionHistory { events: events.into_iter().map(to_api_event).collect() }))
+    let is_truncated = is_history_truncated(&events);
+    Ok(Json(SessionHistory {
+        events: events.into_iter().map(to_api_event).collect(),
+        is_truncated,
+    }))
 }
 
 fn to_api_event(TimedEvent { unix_millis, event, resume }: TimedEvent) -> HistoryEvent {
@@ -67,13 +70,12 @@ pub(super) async fn get_overview(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<Overview>, ApiError> {
     let _permit = node.admission.operator_requests.admit_request()?;
-    let mut durations = Vec::new();
+    let mut durations = DurationCounts::new();
     let mut complete_count = 0;
     let get_url = |id| node.config.replica.peers[&id].clone();
     let to_api_replica = |(id, reply)| match reply {
-        Ok((status, RecentResumes { durations: recent_durations, is_complete })) => {
-            durations.extend(recent_durations);
-            complete_count += usize::from(is_complete);
+        Ok((status, resumes)) => {
+            complete_count += usize::from(RecentResumes::add_to_counts(resumes, &mut durations));
             Replica { id, url: get_url(id), status: Some(status), error: None }
         }
         Err(error) => {
@@ -82,11 +84,15 @@ pub(super) async fn get_overview(
     };
     let replicas =
         query_replicas(&node, &GetStatus).await.into_iter().map(to_api_replica).collect();
+    let are_counts_unknown = node.check_caught_up().is_err();
     let cluster = node.read(Clone::clone);
+    let now = node.runtime.now();
+    let unplaced = node.changes.resume_timers.lock().count_unplaced_sessions(now, MIN_UNPLACED_AGE);
     let count_sessions = |&state| (state, cluster.count_sessions(state) as u64);
     let overview = Overview {
         problems: Vec::new(),
         is_stale: !node.can_commit(),
+        are_counts_unknown,
         is_log_lost: cluster.is_log_lost(),
         is_recovering: cluster.recovery_phase().is_some(),
         deleted_count: cluster.count_deleted_sessions() as u64,
@@ -95,19 +101,22 @@ pub(super) async fn get_overview(
         sessions: SessionState::ALL.iter().map(count_sessions).collect(),
         hosts: cluster.list_fleet_hosts().map(to_api_host).collect(),
         replicas,
-        resumes: compute_percentiles(durations),
+        resumes: compute_percentiles(&durations),
     };
-    Ok(Json(Overview { problems: list_problems(&overview, &cluster), ..overview }))
+    Ok(Json(Overview { problems: list_problems(&overview, &cluster, unplaced), ..overview }))
 }
 
-fn compute_percentiles(mut durations: Vec<Duration>) -> Option<ResumePercentiles> {
-    durations.sort_unstable();
-    let get_seconds = |percent: usize| {
-        let index = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
-        Some(durations[index].as_secs_f64())
+fn compute_percentiles(durations: &DurationCounts) -> Option<ResumePercentiles> {
+    let count: u64 = durations.values().sum();
+    let get_seconds = |percent: u64| {
+        let (rank, mut preceding_count) = ((count * percent).div_ceil(100), 0);
+        durations.iter().find_map(|(duration, count)| {
+            preceding_count += count;
+            (preceding_count >= rank).then_some(duration.as_secs_f64())
+        })
     };
     Some(ResumePercentiles {
-        count: durations.len() as u64,
+        count,
         p50_seconds: get_seconds(50)?,
         p99_seconds: get_seconds(99)?,
         max_seconds: get_seconds(100)?,

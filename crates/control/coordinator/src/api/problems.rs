@@ -1,20 +1,33 @@
 //! What is wrong with the cluster. `fleet status` and the dashboard only show this list.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sandplane_lifecycle::{ClusterState, HostHealth, HostState, RecoveryPhase, Zone};
 use sandplane_protocol::api::Host;
 use sandplane_protocol::inspection::{Overview, Problem, ReplicaStatus, Severity};
 
+use crate::resume_times::UnplacedCounts;
+
+/// A shorter wait for capacity is part of normal evictions under pressure.
+pub(super) const MIN_UNPLACED_AGE: Duration = Duration::from_secs(5);
 const MAX_NAMED_HOST_COUNT: usize = 5;
 const MAX_ARCHIVE_LAG_MILLIS: u64 = 30_000;
 
 /// Returns the problems that the other fields of `overview` and `state` show, errors first.
-pub(super) fn list_problems(overview: &Overview, state: &ClusterState) -> Vec<Problem> {
+pub(super) fn list_problems(
+    overview: &Overview,
+    state: &ClusterState,
+    unplaced: UnplacedCounts,
+) -> Vec<Problem> {
     let mut problems = list_cluster_problems(overview);
     match state.recovery_phase() {
         Some(phase) => problems.push(describe_recovery(phase, state.get_recovery_wait_cause())),
-        None => problems.extend(list_host_problems(&overview.hosts)),
+        None if overview.are_counts_unknown => {}
+        None => {
+            problems.extend(list_host_problems(&overview.hosts));
+            problems.extend(describe_unplaced_sessions(unplaced));
+        }
     }
     if let Some(duration) = state.get_former_lease_duration().filter(|_| !overview.is_recovering) {
         let message =
@@ -43,7 +56,12 @@ fn list_cluster_problems(overview: &Overview) -> Vec<Problem> {
             format!("replicas that do not answer or are not ready: {unready_count}"),
         ));
     }
-    if overview.is_stale {
+    if overview.are_counts_unknown {
+        problems.push(Problem::warning(
+            "stale",
+            "the answering replica has not caught up since its start, so the sessions and hosts are unknown",
+        ));
+    } else if overview.is_stale {
         problems.push(Problem::warning(
             "stale",
             "the answering replica is not ready, so its counts may be outdated",
@@ -117,12 +135,30 @@ fn describe_recovery(phase: RecoveryPhase, wait_cause: Option<&str>) -> Problem 
     )
 }
 
+/// A create alone can have asked for more than any host has, so it gives only a warning.
+fn describe_unplaced_sessions(counts: UnplacedCounts) -> Option<Problem> {
+    let UnplacedCounts { resume_count, create_count } = counts;
+    let severity = if resume_count > 0 { Severity::Error } else { Severity::Warning };
+    (resume_count + create_count > 0).then(|| {
+        let message = format!(
+            "sessions that found no capacity in the last minute, and have not started: {resume_count} to \
+             resume, {create_count} to create; add or undrain hosts, or evict sessions"
+        );
+        Problem::new(severity, "no_capacity", message)
+    })
+}
+
 fn list_host_problems(hosts: &[Host]) -> Vec<Problem> {
     let mut problems = Vec::new();
     if !hosts.iter().any(is_live) {
         let severity = if hosts.is_empty() { Severity::Warning } else { Severity::Error };
         let message = "no host sends heartbeats, so no session can start or resume";
         problems.push(Problem::new(severity, "no_live_host", message));
+    } else if !hosts.iter().any(|host| host.state == HostState::Ready) {
+        problems.push(Problem::error(
+            "no_ready_host",
+            "every live host is draining or drained, so no session can start or resume; undrain or add a host",
+        ));
     }
     if let Some(names) = describe_hosts(hosts, is_unexpectedly_silent) {
         problems.push(Problem::error(

@@ -164,12 +164,27 @@ impl ClusterState {
         let session_id = subject_command.and_then(SubjectCommand::get_session_id).cloned();
         let mut transaction = Transaction::new(self, index, cause);
         transaction.delays_vms = command.get_archive_wait().delays_vms;
-        let result = command.apply(&mut transaction, term);
-        if let (Some(id), Err(refusal)) = (session_id, &result) {
-            transaction.record_rejection(&id, refusal.to_string());
-            if *refusal == Refusal::AwaitingDrain {
-                transaction.effect.resume_stages.push((id, ResumeStage::AwaitingDrain));
+        let resume_call = match &command {
+            Command::Session(SessionCommand::Resume(_, _, fence)) => {
+                Some(fence.and_then(|fence| fence.request_id))
             }
+            _ => None,
+        };
+        let result = command.apply(&mut transaction, term);
+        if let Some(id) = session_id {
+            if let Err(refusal) = &result {
+                transaction.record_rejection(&id, refusal.to_string());
+            }
+            let stage = match (&result, resume_call) {
+                (Err(Refusal::AwaitingDrain), _) => Some(ResumeStage::AwaitingDrain),
+                (Err(Refusal::NoCapacity), Some(call)) => Some(ResumeStage::AwaitingCapacity(call)),
+                (Err(Refusal::NoCapacity), None) if cause == EventCause::Create => {
+                    Some(ResumeStage::CreateAwaitingCapacity)
+                }
+                (Ok(()), Some(call)) => Some(ResumeStage::Accepted(call)),
+                _ => None,
+            };
+            transaction.effect.resume_stages.extend(stage.map(|stage| (id, stage)));
         }
         (result.map(|()| transaction.accepted), transaction.effect)
     }

@@ -102,6 +102,12 @@ pub struct UnsavedAges {
     /// The age for which `max_unsaved_age` applies, if the VM has been in use.
     #[tag(2)]
     pub use_age: Option<Duration>,
+    /// The first part of `clean_age`, for which no request or measurement has shown a write. It is only reported.
+    #[tag(3, hint)]
+    pub quiet_duration: Duration,
+    /// Whether none has shown a write at all.
+    #[tag(4, hint)]
+    pub is_quiet: bool,
 }
 
 /// What the policy remembers about one VM.
@@ -113,6 +119,10 @@ pub(super) struct Checkpoints {
     pub(super) adopted_at: Option<Instant>,
     /// Set while the VM is known or presumed to have unsaved writes, to a time before them.
     pub(super) unsaved_since: Option<Instant>,
+    /// Like `unsaved_since`, but only for writes that a request or a measurement has shown.
+    observed_since: Option<Instant>,
+    /// Whether only a migration has set `unsaved_since` to `clean_at`.
+    is_presumed_by_migration: bool,
     /// Whether a request was open after `clean_at`.
     pub(super) has_unsaved_requests: bool,
     /// The start of the latest upload or measurement.
@@ -160,6 +170,8 @@ impl Checkpoints {
         let clean_at = now.saturating_sub(ages.clean_age);
         *self = Self {
             unsaved_since: Some(clean_at),
+            observed_since: (!ages.is_quiet).then(|| clean_at + ages.quiet_duration),
+            is_presumed_by_migration: true,
             has_unsaved_requests: true,
             unsaved_use_since: ages.use_age.map(|age| now.saturating_sub(age)),
             has_inherited_writes: true,
@@ -176,12 +188,13 @@ impl Checkpoints {
     pub(super) fn record_activity(&mut self, now: Instant) {
         self.has_unsaved_requests = true;
         self.unsaved_since.get_or_insert(now);
+        self.observed_since.get_or_insert(now);
         self.unexamined_since.get_or_insert(now);
         self.unsaved_use_since.get_or_insert(now);
     }
 
     pub(super) fn mark_unsaved(&mut self) {
-        self.unsaved_since = Some(self.clean_at);
+        (self.unsaved_since, self.is_presumed_by_migration) = (Some(self.clean_at), false);
     }
 
     pub(super) fn record_measurement(&mut self, sizes: DirtySizes, now: Instant) {
@@ -190,7 +203,10 @@ impl Checkpoints {
             Some(0) => self.record_save(),
             None if is_bug_planted("r23_unknown_count_is_clean") => self.record_save(),
             _ if !self.has_unsaved_requests && is_bug_planted("r23_only_requests_are_unsaved") => {}
-            _ => self.mark_unsaved(),
+            _ => {
+                self.mark_unsaved();
+                self.observed_since = self.unsaved_since;
+            }
         }
     }
 
@@ -199,6 +215,7 @@ impl Checkpoints {
         self.uploaded_bytes += self.pending_bytes.take().unwrap_or(0);
         (self.clean_at, self.adopted_at) = (self.examined_at, None);
         self.unsaved_since = self.unexamined_since;
+        (self.observed_since, self.is_presumed_by_migration) = (self.unexamined_since, false);
         self.has_unsaved_requests = self.unexamined_since.is_some();
         self.unsaved_use_since =
             self.was_examined_in_use.then_some(self.examined_at).or(self.unexamined_since);
@@ -223,6 +240,12 @@ impl VmMachine {
         (self.intent() != Some(Intent::Retire)).then_some(self.checkpoints.clean_at)
     }
 
+    /// Returns [`Self::get_unsaved_since`] for operators: a migration alone does not change it.
+    pub fn get_reported_unsaved_since(&self) -> Option<Instant> {
+        let (time, state) = (self.get_unsaved_since()?, &self.checkpoints);
+        if state.is_presumed_by_migration { state.observed_since } else { Some(time) }
+    }
+
     /// Returns whether the VM may hold unsaved writes from before the agent's start.
     pub fn may_have_inherited_writes(&self) -> bool {
         let is_unexamined = matches!(self.process, Process::Unchecked | Process::Absent);
@@ -231,8 +254,12 @@ impl VmMachine {
     }
 
     pub(super) fn compute_unsaved_ages(&self, host: &HostView) -> UnsavedAges {
+        let Checkpoints { clean_at, observed_since, .. } = self.checkpoints;
         UnsavedAges {
-            clean_age: host.now - self.checkpoints.clean_at,
+            clean_age: host.now - clean_at,
+            quiet_duration: observed_since
+                .map_or(Duration::ZERO, |time| time.max(clean_at) - clean_at),
+            is_quiet: observed_since.is_none(),
             use_age: self.get_oldest_write_time(host).map(|time| host.now - time),
         }
     }

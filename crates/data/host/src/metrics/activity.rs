@@ -53,6 +53,6 @@ pub(crate) fn describe_activity(host: &Host) -> HostActivity {
         recent,
         migrating_count: sources.count() as u64,
         overdue_count: count_overdue_vms(host, &state),
-        unsaved_age: compute_max_age(host, &state, VmMachine::get_unsaved_since),
+        unsaved_age: compute_max_age(host, &state, VmMachine::get_reported_unsaved_since),
     }
 }

@@ -15,7 +15,7 @@ pub(crate) fn create_pause_histogram() -> Histogram {
 }
 
 pub(crate) fn register_upload_metrics(registry: &mut Registry, host: &Host, state: &HostState) {
-    let unsaved_age = compute_max_age(host, state, VmMachine::get_unsaved_since);
+    let unsaved_age = compute_max_age(host, state, VmMachine::get_reported_unsaved_since);
     let pending_bytes: u64 = (state.vms.values())
         .filter(|slot| slot.machine.lock().get_upload_start().is_some())
         .map(|slot| slot.upload_handle.get_status())

@@ -109,12 +109,18 @@ fn format_overview(overview: &Overview, activity: Option<&Activity>) -> String {
         let [p50, p99, max] = [it.p50_seconds, it.p99_seconds, it.max_seconds].map(|it| it * 1e3);
         format!("{}, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms", it.count)
     });
+    let counts = match overview.are_counts_unknown {
+        true => "Sessions: unknown\nHosts: unknown\n".to_owned(),
+        false => format!(
+            "Sessions: {}; {} need a rollback\nHosts: {}\n{}",
+            sessions.collect::<Vec<_>>().join(", "),
+            overview.rollback_required_count,
+            hosts.collect::<Vec<_>>().join(", "),
+            format_zones(overview),
+        ),
+    };
     format!(
-        "Sessions: {}; {} need a rollback\nHosts: {}\n{}Resumes in the last 5 minutes: {resumes}{}\n{}\nArchive lag: {}\n\n{}",
-        sessions.collect::<Vec<_>>().join(", "),
-        overview.rollback_required_count,
-        hosts.collect::<Vec<_>>().join(", "),
-        format_zones(overview),
+        "{counts}Resumes in the last 5 minutes: {resumes}{}\n{}\nArchive lag: {}\n\n{}",
         if overview.are_resumes_partial { " (may be incomplete)" } else { "" },
         activity.map_or("Reads, migrations and unsaved work: unknown".to_owned(), format_activity),
         overview.get_archive_lag_millis().map_or("unknown".to_owned(), |lag| format!("{lag} ms")),

@@ -11,7 +11,8 @@ const FONT: (&str, u32) = ("sans-serif", 15);
 const LABEL_WIDTH: u32 = 70;
 const GRID_COLOR: RGBColor = RGBColor(232, 232, 232);
 const ROW_HEIGHT: u32 = 26;
-const MARK_COLOR: RGBColor = RGBColor(250, 240, 224);
+/// The height of a mark's stripe above the lines.
+const STRIPE_HEIGHT: u32 = 6;
 
 /// The Okabe-Ito palette, whose colors differ under color blindness too.
 pub(super) const COLORS: [RGBColor; 7] = [
@@ -34,6 +35,9 @@ pub(super) struct Series {
     pub(super) points: Vec<(f64, f64)>,
 }
 
+/// The name and the time ranges of one kind of fault or wave.
+pub(super) type MarkRow<'a> = (&'a str, Vec<Range<f64>>);
+
 /// The vertical axis of a chart.
 #[derive(Clone, Copy)]
 pub(super) enum Axis {
@@ -47,12 +51,12 @@ pub(super) fn format_number(value: f64) -> String {
     format!("{value:.3}").trim_end_matches('0').trim_end_matches('.').to_owned()
 }
 
-/// Draws `series` as lines over the times in `seconds`, and shades the times in `marks`.
+/// Draws `series` as lines over the times in `seconds`, below a stripe for each row of `marks`.
 pub(super) fn draw_lines(
     seconds: Range<f64>,
     axis: Axis,
     series: &[Series],
-    marks: &[Range<f64>],
+    marks: &[MarkRow<'_>],
 ) -> ChartResult {
     let values = series.iter().flat_map(|it| &it.points).map(|&(_, value)| value);
     let values = values.filter(|&value| value > 0.0);
@@ -62,9 +66,18 @@ pub(super) fn draw_lines(
         Axis::Logarithmic => {
             let min = 10_f64.powf(values.fold(max, f64::min).log10().floor());
             let values = min..(max * 1.5).max(min * 10.0);
-            draw_on_axis(seconds, values.clone().log_scale(), values, series, marks)
+            let axis = values.clone().log_scale().with_key_points(list_logarithmic_ticks(&values));
+            draw_on_axis(seconds, axis, values, series, marks)
         }
     }
+}
+
+/// Returns the labels of a logarithmic axis that starts at a power of 10. A short one also gets the factors 2 and 5.
+fn list_logarithmic_ticks(values: &Range<f64>) -> Vec<f64> {
+    let factors = if values.end / values.start < 500.0 { &[1.0, 2.0, 5.0][..] } else { &[1.0] };
+    let powers = (0..).map(|exponent| values.start * 10_f64.powi(exponent));
+    let ticks = powers.flat_map(|power| factors.iter().map(move |factor| power * factor));
+    ticks.take_while(|&tick| tick <= values.end).collect()
 }
 
 fn draw_on_axis<Y>(
@@ -72,19 +85,28 @@ fn draw_on_axis<Y>(
     axis: Y,
     values: Range<f64>,
     series: &[Series],
-    marks: &[Range<f64>],
+    marks: &[MarkRow<'_>],
 ) -> ChartResult
 where
     Y: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
 {
     let mut svg = String::new();
     {
-        let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
-        let mut chart = create_builder(&area).build_cartesian_2d(seconds.clone(), axis)?;
-        chart.draw_series(marks.iter().map(|mark| {
-            let corners = [(mark.start, values.start), (get_bar_end(mark, &seconds), values.end)];
-            Rectangle::new(corners, MARK_COLOR.filled())
-        }))?;
+        let stripes_height = STRIPE_HEIGHT * marks.len() as u32;
+        let size = (SIZE.0, SIZE.1 + stripes_height);
+        let area = SVGBackend::with_string(&mut svg, size).into_drawing_area();
+        let mut chart = (create_builder(&area).margin_top(10 + stripes_height))
+            .build_cartesian_2d(seconds.clone(), axis)?;
+        for (index, (_, ranges)) in marks.iter().enumerate() {
+            let (top, color) = (index as i32 * STRIPE_HEIGHT as i32, COLORS[index % COLORS.len()]);
+            for range in ranges {
+                let [(left, bottom), (right, _)] = [range.start, get_bar_end(range, &seconds)]
+                    .map(|time| chart.backend_coord(&(time, values.start)));
+                let corners = [(left, top), (right, top + STRIPE_HEIGHT as i32 - 1)];
+                area.draw(&Rectangle::new(corners, color.mix(0.6).filled()))?;
+                area.draw(&PathElement::new([(left, top), (left, bottom)], color.mix(0.6)))?;
+            }
+        }
         chart
             .configure_mesh()
             .light_line_style(TRANSPARENT)
@@ -107,7 +129,7 @@ where
 }
 
 /// Draws one labelled row for each of `rows`, with a bar for each of its time ranges.
-pub(super) fn draw_bars(seconds: Range<f64>, rows: &[(&str, Vec<Range<f64>>)]) -> ChartResult {
+pub(super) fn draw_bars(seconds: Range<f64>, rows: &[MarkRow<'_>]) -> ChartResult {
     let mut svg = String::new();
     {
         let size = (SIZE.0, ROW_HEIGHT * rows.len() as u32 + 40);
@@ -151,4 +173,19 @@ fn create_builder<'a, 'b, B: DrawingBackend>(
 
 fn format_seconds(value: f64) -> String {
     format!("{} s", format_number(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logarithmic_axis_of_one_decade_has_several_labels() {
+        let series =
+            [Series { label: String::new(), color: BLACK, points: vec![(1.0, 0.12), (2.0, 0.5)] }];
+        let svg = draw_lines(0.0..100.0, Axis::Logarithmic, &series, &[]).unwrap();
+        for label in ["0.1", "0.2", "0.5", "1"] {
+            assert!(svg.lines().any(|line| line == label), "no label {label} in {svg}");
+        }
+    }
 }

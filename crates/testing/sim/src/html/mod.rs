@@ -10,7 +10,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::style::RGBColor;
 use sandplane_lifecycle::{HostState, SessionState};
 
-use self::chart::{Axis, COLORS, Series, draw_bars, draw_lines, format_number};
+use self::chart::{Axis, COLORS, MarkRow, Series, draw_bars, draw_lines, format_number};
 use crate::fleet::ResultTable;
 use crate::metrics::compute_quantile;
 use crate::{Annotation, RunReport, Sample, Span};
@@ -33,6 +33,7 @@ pub fn render_report(
     let start = metrics.samples.first().map_or(0.0, |sample| sample.time.as_secs_f64());
     let page = Page { report, seconds: start..report.simulated_seconds.max(start + 1.0) };
     let title = format!("{scenario_name}, seed {}", report.seed);
+    let missed_bounds = list_missed_bounds(report);
     let markup = html! {
         (DOCTYPE)
         html lang="en" {
@@ -45,8 +46,9 @@ pub fn render_report(
             body {
                 h1 {
                     (title) ": "
-                    @if report.violations.is_empty() { span.passed { "passed" } }
-                    @else { span.failed { "failed" } }
+                    @if !report.violations.is_empty() { span.failed { "failed" } }
+                    @else if missed_bounds.is_empty() { span.passed { "passed" } }
+                    @else { span.missed { "passed, with missed bounds" } }
                 }
                 p {
                     (report.host_count) " hosts, " (report.session_count) " sessions, "
@@ -55,6 +57,7 @@ pub fn render_report(
                     "All figures are simulated."
                 }
                 @for violation in &report.violations { p.failed { (violation) } }
+                @for bound in &missed_bounds { p.missed { "Expected failure: " (bound) } }
                 (page.render_annotations()?)
                 (page.render_states()?)
                 (page.render_transfers()?)
@@ -73,6 +76,17 @@ pub fn render_report(
     Ok(markup.into_string())
 }
 
+/// Describes each measurement that only its `known_max` or `known_min` lets pass.
+fn list_missed_bounds(RunReport { measurements, .. }: &RunReport) -> Vec<String> {
+    let describe_bound = |(key, &bound): (&String, &f64)| {
+        let (name, relation) = (key.strip_suffix("_exceeds_max").zip(Some("at most")))
+            .or(key.strip_suffix("_below_min").zip(Some("at least")))?;
+        let (value, bound) = (format_number(*measurements.get(name)?), format_number(bound));
+        Some(format!("{name} is {value}; expected {relation} {bound}"))
+    };
+    measurements.iter().filter_map(describe_bound).collect()
+}
+
 fn get_time_range(Annotation { start, duration, .. }: &Annotation) -> Range<f64> {
     start.as_secs_f64()..start.saturating_add(*duration).as_secs_f64()
 }
@@ -84,17 +98,21 @@ struct Page<'a> {
 }
 
 impl Page<'_> {
-    fn render_annotations(&self) -> Rendered {
+    fn list_mark_rows(&self) -> Vec<MarkRow<'static>> {
         let mut rows = BTreeMap::<_, Vec<_>>::new();
         for annotation in &self.report.metrics.annotations {
             rows.entry(annotation.name).or_default().push(get_time_range(annotation));
         }
-        let rows: Vec<_> = rows.into_iter().collect();
+        rows.into_iter().collect()
+    }
+
+    fn render_annotations(&self) -> Rendered {
+        let rows = self.list_mark_rows();
         Ok(html! {
             h2 { "Faults and waves" }
             @if rows.is_empty() { p { "None." } }
             @else {
-                p { "The other charts shade these times." }
+                p { "The other charts show these times as stripes of the same colors." }
                 figure { (PreEscaped(draw_bars(self.seconds.clone(), &rows)?)) }
             }
         })
@@ -116,7 +134,8 @@ impl Page<'_> {
         };
         Ok(html! {
             (self.render_chart("Sessions by state", unit, axis, &sessions)?)
-            (self.render_chart("Hosts by state", "Number of hosts", Axis::Linear, &hosts)?)
+            (self.render_chart("Hosts by state", "Number of hosts. A host is draining until it has no \
+                pin, whereas drain_seconds ends with its last VM", Axis::Linear, &hosts)?)
         })
     }
 
@@ -195,6 +214,7 @@ impl Page<'_> {
                             td.number { (format!("{:.1} s", start.as_secs_f64())) }
                             td.number {
                                 @if *duration == std::time::Duration::MAX { "permanent" }
+                                @else if duration.is_zero() { "–" }
                                 @else { (format!("{:.1} s", duration.as_secs_f64())) }
                             }
                             td { (description) }
@@ -206,7 +226,7 @@ impl Page<'_> {
     }
 
     fn render_chart(&self, title: &str, unit: &str, axis: Axis, series: &[Series]) -> Rendered {
-        let marks = Vec::from_iter(self.report.metrics.annotations.iter().map(get_time_range));
+        let marks = self.list_mark_rows();
         Ok(html! {
             h2 { (title) }
             p { (unit) "." }

@@ -1,13 +1,19 @@
 //! The progress of resumes, from which replicas time them. None of it is part of the replicated
 //! state.
 
-use crate::{Session, SessionState};
+use crate::{CallId, Session, SessionState};
 
 /// A step of a resume that a command completed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResumeStage {
     /// A resume was refused until the session's eviction from a draining host ends.
     AwaitingDrain,
+    /// A resume of this call was refused with `NoCapacity`.
+    AwaitingCapacity(Option<CallId>),
+    /// A create was refused with `NoCapacity`.
+    CreateAwaitingCapacity,
+    /// A resume of this call was accepted. It follows the other stages of that command.
+    Accepted(Option<CallId>),
     /// A resume assigned a new VM.
     Started,
     /// The session has become active.

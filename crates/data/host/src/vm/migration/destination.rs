@@ -78,11 +78,12 @@ pub(crate) async fn receive_vm(
             continue;
         };
         total_bytes += byte_count;
-        if let Some(UnsavedAges { clean_age, use_age }) = round.handover {
+        if let Some(ages @ UnsavedAges { clean_age, use_age, .. }) = round.handover {
             let elapsed = host.runtime.now() - start_time;
             let ages = UnsavedAges {
                 clean_age: clean_age + elapsed,
                 use_age: use_age.map(|age| age + elapsed),
+                ..ages
             };
             host.observe(slot, Observation::UnsavedWritesReceived(ages));
             host.migration_metrics.record_arrival(total_bytes, elapsed);
