@@ -5,6 +5,9 @@ use serde::de::{DeserializeOwned, IntoDeserializer, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
 use serde_json::{Error, Value};
 
+/// Replaces an unknown variant of an enum that has it.
+const FALLBACK_VARIANT: &str = "other";
+
 /// Decodes `body`, and skips the fields that the structs in `T` lack.
 pub(crate) fn decode_known_fields<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(body).or_else(|error| {
@@ -65,6 +68,10 @@ impl<'de> Deserializer<'de> for KnownFields {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        let is_unknown = self.0.as_str().is_some_and(|variant| !variants.contains(&variant));
+        if is_unknown && variants.contains(&FALLBACK_VARIANT) {
+            return Value::from(FALLBACK_VARIANT).deserialize_enum(name, variants, visitor);
+        }
         self.0.deserialize_enum(name, variants, visitor)
     }
 
@@ -76,6 +83,7 @@ impl<'de> Deserializer<'de> for KnownFields {
 
 #[cfg(test)]
 mod tests {
+    use sandplane_lifecycle::{EventCause, HostHealth};
     use sandplane_protocol::api::{Session, TemplateList};
     use serde_json::json;
 
@@ -105,5 +113,17 @@ mod tests {
         let expected: Session = decode_value(&session).unwrap();
         (session["expiry"]["later"], session["network"]["later"]) = (json!(1), json!(2));
         assert_eq!(decode_value::<Session>(&session).unwrap(), expected);
+    }
+
+    #[test]
+    fn later_cause_of_an_event_is_other() {
+        let causes = decode_value::<Vec<EventCause>>(&json!(["resume", "later"]));
+        assert_eq!(causes.unwrap(), [EventCause::Resume, EventCause::Other]);
+    }
+
+    #[test]
+    #[should_panic(expected = "unknown variant")]
+    fn later_health_of_a_host_is_decoded() {
+        decode_value::<HostHealth>(&json!("later")).unwrap();
     }
 }

@@ -321,6 +321,15 @@ async fn list_filters_and_pages_and_an_idempotency_key_creates_one_sandbox() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "template has the tag")]
+async fn list_filters_by_the_tag_of_a_template() {
+    let adapter = Adapter::start().await;
+    adapter.create_sandbox(json!({})).await;
+    let reply = adapter.call_api("GET /v2/sandboxes?template=base:default", json!({})).await;
+    assert_eq!(reply.body.as_array().map(Vec::len), Some(1), "{}", reply.body);
+}
+
+#[tokio::test]
 async fn logs_are_the_filtered_history() {
     let adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;

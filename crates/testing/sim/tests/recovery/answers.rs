@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future;
 use sandplane_client::{Client, Device};
-use sandplane_lifecycle::{Generation, SessionState};
+use sandplane_lifecycle::{ClusterState, Generation, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
     CreateSession, CreateSnapshot, ForkSession, ListSessions, MigrateSession, SetIdleTimeout,
@@ -123,6 +123,50 @@ fn failed_create_does_not_return_the_next_session_with_its_id() {
     };
     assert_result(None, get_first_error, Some(ErrorCode::AlreadyExists));
     assert_result(Some("failed_create_returns_other_session"), get_first_error, None);
+}
+
+#[test]
+#[should_panic(expected = "both creates got 201")]
+fn failed_create_does_not_get_201_for_an_identical_later_one() {
+    let check_statuses = async |script: &Script| {
+        let (cluster, template) = (&script.cluster, script.register_template().await);
+        let mut keys = cluster.store().list_keys();
+        keys.retain(|key| key.contains("/templates/"));
+        keys.iter().for_each(|key| cluster.store().damage_object(key, ObjectDamage::Missing));
+        let leader = cluster.resolve_node(Node::Leader);
+        let follower = cluster.list_replicas().find(|node| *node != leader).unwrap();
+        let machines = [leader, follower].map(|node| cluster.get_machine(node).name().to_owned());
+        cluster.world().network().set_filter(move |message| {
+            let is_replication = machines == [message.source.name(), message.destination.name()]
+                && !message.is_response;
+            is_replication.then_some(MessageAction::Drop)
+        });
+        let body = format!(r#"{{"id": "{}", "template": "{}"}}"#, script.id, template.name);
+        let send_create = async |node: Node| {
+            let token = cluster.create_client_config().api_token.to_header_value();
+            let request = http::Request::post(node.to_url() + "/v1/sessions")
+                .header(http::header::AUTHORIZATION, token)
+                .header(http::header::CONTENT_TYPE, "application/json");
+            let request = request.body(Body::from(body.clone())).unwrap();
+            cluster.client_runtime().send(request).await.unwrap().status().as_u16()
+        };
+        let create_again = async {
+            let has_failed =
+                |state: &ClusterState| state.get_record(&script.id).is_some_and(|it| !it.exists());
+            let deadline = cluster.world().now() + Duration::from_secs(10);
+            while !cluster.read_committed_state(has_failed) {
+                assert!(cluster.world().now() < deadline, "the first create has not failed");
+                cluster.world().sleep(Duration::from_millis(1)).await;
+            }
+            keys.iter().for_each(|key| cluster.store().repair_object(key));
+            let status = send_create(leader).await;
+            cluster.world().network().set_filter(|_| None);
+            status
+        };
+        let statuses = future::join(send_create(follower), create_again).await;
+        assert!(statuses != (201, 201), "both creates got 201");
+    };
+    assert_result(None, check_statuses, ());
 }
 
 #[test]
