@@ -97,8 +97,7 @@ E2B's own tests of forks and snapshots pass on QEMU guests, 14 of 15. The other 
 ## Not solved
 
 - A process that is running at a fork continues before the guest's init has handled the reseed. Closing that gap needs the guest's processes
-  frozen in every capture, since any checkpoint can become an entry. An attempt to count the equal bytes was inconclusive: it excluded those
-  that the parent drew too, and the parent may draw the same ones.
+  frozen in every capture, since any checkpoint can become an entry. [A case shows it](bugs/forks-draw-equal-random-bytes.md).
 - The first restore of another session's snapshot on a host takes that owner's cached files for outdated and removes them, unless the
   manifest is cached. That costs only cache misses.
 

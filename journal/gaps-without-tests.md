@@ -4,7 +4,7 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 
 | Subject | Gap |
 |---|---|
-| Keys | A recovery that abandons a bucket revives the keys that were revoked in it, outside a region. An E2B sandbox's tokens outlive the key that created it. |
+| Keys | If a running cluster gives up a bucket, the records of the revocations in it are not written again, so a later import of an earlier backup may lack them. So may the import that follows a lost log before rules version 6. |
 | Unsaved work | Under a frozen file system, VMs that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
 | Placement | If the hosts have memory but no disk space, each placement that fails examines all of them. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. |

@@ -1,12 +1,13 @@
 //! The API key, and the tokens that open one sandbox. Tokens are derived from the key, so every
-//! adapter with that key accepts them.
+//! adapter with that key accepts them. A token that a tenant's key has received ends with that key's hash, and its
+//! requests are sent on behalf of that key, so the cluster refuses them after its revocation.
 
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
 use http::{HeaderMap, HeaderName};
-use sandplane_lifecycle::SessionId;
+use sandplane_lifecycle::{KeyHash, SessionId};
 use sandplane_protocol::api::hash_api_key;
 use sandplane_protocol::{ApiError, ErrorCode, Token};
 use sandplane_runtime::{Request, Response};
@@ -62,11 +63,23 @@ impl Credentials {
         Self { api_key, signing_key }
     }
 
-    pub(crate) fn issue_token(&self, id: &SessionId, scope: Scope) -> Token {
-        self.signing_key
-            .sign_message(scope.get_header(), id.as_str().as_bytes())
-            .try_into()
-            .expect("hexadecimal digits form a valid token")
+    pub(crate) fn issue_token(
+        &self,
+        id: &SessionId,
+        scope: Scope,
+        key_hash: Option<&KeyHash>,
+    ) -> Token {
+        // No session id has a slash.
+        let message = key_hash.map_or_else(|| id.to_string(), |hash| format!("{id}/{hash}"));
+        let code = self.signing_key.sign_message(scope.get_header(), message.as_bytes());
+        let token = code + key_hash.map_or("", KeyHash::as_str);
+        token.try_into().expect("hexadecimal digits form a valid token")
+    }
+
+    /// Returns the key that `text` names, or `None` unless it is a token of sandbox `id`.
+    fn parse_token(&self, text: &str, id: &SessionId, scope: Scope) -> Option<Option<KeyHash>> {
+        let key_hash = text.get(2 * blake3::OUT_LEN..).and_then(|hash| hash.parse().ok());
+        self.issue_token(id, scope, key_hash.as_ref()).matches(text).then_some(key_hash)
     }
 
     /// Accepts the key with or without [`API_KEY_PREFIX`].
@@ -79,33 +92,32 @@ impl Credentials {
     /// same header names for its own keys, which stay.
     pub(crate) fn remove_credentials(&self, headers: &mut HeaderMap, id: &SessionId) {
         headers.remove(Scope::Traffic.get_header());
-        let agent_token = self.issue_token(id, Scope::Agent);
         for name in [API_KEY_HEADER.as_str(), Scope::Agent.get_header()] {
             let mut values = headers.get_all(name).iter().flat_map(|value| value.to_str());
             if values.any(|value| {
                 self.is_api_key(value)
                     || parse_tenant_key(value).is_some()
-                    || agent_token.matches(value)
+                    || self.parse_token(value, id, Scope::Agent).is_some()
             }) {
                 headers.remove(name);
             }
         }
     }
 
+    /// Returns the key that has received the token in `headers`, if that names one.
     pub(crate) fn verify_token(
         &self,
         headers: &HeaderMap,
         id: &SessionId,
         scope: Scope,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Option<KeyHash>, ApiError> {
         let header = scope.get_header();
-        if self.issue_token(id, scope).matches(get_header_text(headers, header).unwrap_or_default())
-        {
-            return Ok(());
-        }
-        Err(ErrorCode::Unauthenticated.with_message(format_args!(
-            "the header {header} is missing, or is not a token of sandbox {id}"
-        )))
+        let text = get_header_text(headers, header).unwrap_or_default();
+        self.parse_token(text, id, scope).ok_or_else(|| {
+            ErrorCode::Unauthenticated.with_message(format_args!(
+                "the header {header} is missing, or is not a token of sandbox {id}"
+            ))
+        })
     }
 }
 

@@ -35,7 +35,7 @@ pub(crate) async fn intercept_guest_request(
             return Ok(next.run(request).await);
         };
         let (adapter, id) = adapter.find_signer(&signed).await?;
-        let result = adapter.serve_guest_request(&id, AGENT_PORT, request).await;
+        let result = adapter.serve_authorized_request(&id, AGENT_PORT, request).await;
         return result.map_err(E2bError::into_guest_error);
     };
     let port = port.map_or(Ok(AGENT_PORT), |text| {
@@ -87,15 +87,26 @@ impl Adapter {
         self: &Arc<Self>,
         id: &SessionId,
         port: u16,
-        mut request: Request,
+        request: Request,
     ) -> Result<Response, E2bError> {
         let scope = if port == AGENT_PORT { Scope::Agent } else { Scope::Traffic };
-        if let Err(error) = self.credentials.verify_token(request.headers(), id, scope)
-            && (port == AGENT_PORT || !self.has_public_ports(id).await?)
-        {
-            let signed = SignedRequest::parse(&request).filter(|_| port == AGENT_PORT);
-            self.verify_signature(id, &signed.ok_or(error)?)?;
-        }
+        let key_hash = match self.credentials.verify_token(request.headers(), id, scope) {
+            Ok(key_hash) => key_hash,
+            Err(_) if port != AGENT_PORT && self.has_public_ports(id).await? => None,
+            Err(error) => {
+                let signed = SignedRequest::parse(&request).filter(|_| port == AGENT_PORT);
+                self.verify_signature(id, &signed.ok_or(error)?).await?
+            }
+        };
+        self.select_key(key_hash).serve_authorized_request(id, port, request).await
+    }
+
+    async fn serve_authorized_request(
+        self: &Arc<Self>,
+        id: &SessionId,
+        port: u16,
+        mut request: Request,
+    ) -> Result<Response, E2bError> {
         if port == AGENT_PORT && request.uri().path() == "/health" {
             return self.check_health(id).await;
         }

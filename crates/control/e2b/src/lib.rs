@@ -36,7 +36,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use http::{Method, Uri};
 use sandplane_client::{Client, ClientConfig, InvalidConfig};
-use sandplane_lifecycle::{RollbackPolicy, TenantName};
+use sandplane_lifecycle::{KeyHash, RollbackPolicy, TenantName};
 use sandplane_protocol::Token;
 use sandplane_protocol::server::discard_unread_bodies;
 use sandplane_runtime::Runtime;
@@ -51,8 +51,11 @@ use crate::session_cache::SessionCache;
 use crate::signature::SearchLimit;
 
 /// Serves one tenant. The router has the default tenant's, and derives another for each request of a tenant.
+#[derive(Clone)]
 struct Adapter {
     tenant: TenantName,
+    /// The tenant's key for which it acts. The tokens that it issues end with that key's revocation.
+    key_hash: Option<KeyHash>,
     gateway_key: Option<Token>,
     runtime: Runtime,
     client: Client,
@@ -111,6 +114,7 @@ pub fn create_router(
         open_requests: state.open_requests,
         search_limit: Arc::default(),
         tenant: TenantName::default(),
+        key_hash: None,
         gateway_key: state.gateway_key,
         rollback_policy: state.rollback_policy,
     });

@@ -311,7 +311,7 @@ impl Adapter {
     pub(crate) async fn resume_session(&self, id: &SessionId) -> Result<Session, E2bError> {
         match self.client.resume_session(id, &ResumeSession::default()).await {
             Ok(session) => {
-                self.sessions.update_session(&session);
+                self.sessions.update_session(&session, self.key_hash.as_ref());
                 Ok(session)
             }
             Err(error) => Err(self.explain_failure(id, error).await),

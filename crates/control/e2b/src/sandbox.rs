@@ -160,7 +160,9 @@ impl Adapter {
     /// Returns a session that has not been deleted.
     pub(crate) async fn find_session(&self, id: &SessionId) -> Result<Session, E2bError> {
         let result = self.client.get_session(id).await;
-        match result.inspect(|session| self.sessions.update_session(session)) {
+        match result
+            .inspect(|session| self.sessions.update_session(session, self.key_hash.as_ref()))
+        {
             Ok(session) if session.dead_reason != Some(DeadReason::Deleted) => Ok(session),
             Err(error) if error.code() != Some(ErrorCode::NotFound) => Err(error.into()),
             _ => Err(E2bError::SandboxNotFound(id.clone())),
@@ -236,9 +238,10 @@ impl Adapter {
     /// Returns the response of create and connect, which adds the sandbox's tokens.
     pub(crate) fn describe_connection(&self, session: &Session) -> Value {
         let mut sandbox = self.describe_sandbox(session);
-        sandbox["envdAccessToken"] = json!(self.credentials.issue_token(&session.id, Scope::Agent));
-        sandbox["trafficAccessToken"] =
-            json!(self.credentials.issue_token(&session.id, Scope::Traffic));
+        let issue_token =
+            |scope| json!(self.credentials.issue_token(&session.id, scope, self.key_hash.as_ref()));
+        sandbox["envdAccessToken"] = issue_token(Scope::Agent);
+        sandbox["trafficAccessToken"] = issue_token(Scope::Traffic);
         sandbox
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sandplane_lifecycle::{SessionId, TenantName};
+use sandplane_lifecycle::{KeyHash, SessionId, TenantName};
 use sandplane_protocol::api::Session;
 
 use crate::Adapter;
@@ -17,10 +17,13 @@ const MAX_SESSION_COUNT: usize = 10_000;
 /// How long a guest request waits for the coordinators before it uses the cache.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A session by the key that has read it, whose revocation ends its binding.
+type SessionViews = BTreeMap<Option<KeyHash>, Session>;
+
 /// One tenant's view of the cache. Clones share the entries of all tenants.
 #[derive(Clone, Default)]
 pub(crate) struct SessionCache {
-    entries: Arc<Mutex<BTreeMap<(SessionId, TenantName), Session>>>,
+    entries: Arc<Mutex<BTreeMap<(SessionId, TenantName), SessionViews>>>,
     tenant: TenantName,
 }
 
@@ -33,7 +36,7 @@ impl SessionCache {
         (id.clone(), self.tenant.clone())
     }
 
-    pub(crate) fn update_session(&self, session: &Session) {
+    pub(crate) fn update_session(&self, session: &Session, key_hash: Option<&KeyHash>) {
         if session.binding.is_none() {
             return self.remove_session(&session.id);
         }
@@ -43,12 +46,28 @@ impl SessionCache {
             let next_key = entries.range(&key..).next().map(|(key, _)| key.clone());
             next_key.and_then(|key| entries.remove(&key)).or_else(|| Some(entries.pop_first()?.1));
         }
-        entries.insert(key, session.clone());
+        let views = entries.entry(key).or_default();
+        views.retain(|_, view| view.epoch >= session.epoch);
+        views.insert(key_hash.cloned(), session.clone());
     }
 
     /// Returns the sessions of all tenants.
     pub(crate) fn list_ids(&self) -> Vec<(SessionId, TenantName)> {
         self.entries.lock().keys().cloned().collect()
+    }
+
+    /// Returns the keys that have read session `id`.
+    pub(crate) fn list_key_hashes(&self, id: &SessionId) -> Vec<KeyHash> {
+        let entries = self.entries.lock();
+        let views = entries.get(&self.create_key(id)).into_iter();
+        views.flat_map(SessionViews::keys).flatten().cloned().collect()
+    }
+
+    /// A request without a key, as for a public port, can use the binding of any.
+    fn get_session(&self, id: &SessionId, key_hash: &Option<KeyHash>) -> Option<Session> {
+        let entries = self.entries.lock();
+        let views = entries.get(&self.create_key(id))?;
+        if key_hash.is_some() { views.get(key_hash) } else { views.values().next() }.cloned()
     }
 
     pub(crate) fn remove_session(&self, id: &SessionId) {
@@ -67,8 +86,7 @@ impl Adapter {
         if let Ok(result) = self.runtime.timeout(READ_TIMEOUT, &mut read).await {
             return Ok((result?, false));
         }
-        let cached = self.sessions.entries.lock().get(&self.sessions.create_key(id)).cloned();
-        Ok(match cached {
+        Ok(match self.sessions.get_session(id, &self.key_hash) {
             Some(session) => (session, true),
             None => (read.await?, false),
         })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use http::Method;
-use sandplane_lifecycle::SessionId;
+use sandplane_lifecycle::{KeyHash, SessionId};
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Request;
 use serde::Deserialize;
@@ -76,8 +76,36 @@ fn reject_signature() -> ApiError {
 }
 
 impl Adapter {
-    fn is_signer(&self, id: &SessionId, signed: &SignedRequest) -> bool {
-        let token = self.credentials.issue_token(id, Scope::Agent);
+    /// Returns the key whose token of sandbox `id` has signed, if that is one of `key_hashes` or names no key.
+    fn find_signing_key(
+        &self,
+        id: &SessionId,
+        signed: &SignedRequest,
+        key_hashes: &[KeyHash],
+    ) -> Option<Option<KeyHash>> {
+        let mut candidates = key_hashes.iter().map(Some).chain([None]);
+        candidates.find(|&hash| self.is_signer(id, hash, signed)).map(Option::<&KeyHash>::cloned)
+    }
+
+    /// The previous release lacks the route, and issues no token that names a key.
+    async fn list_key_hashes(&self) -> Result<Vec<KeyHash>, E2bError> {
+        match self.client.list_own_key_hashes().await {
+            Err(error)
+                if matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::Misdirected)) =>
+            {
+                Ok(Vec::new())
+            }
+            result => Ok(result?.hashes),
+        }
+    }
+
+    fn is_signer(
+        &self,
+        id: &SessionId,
+        key_hash: Option<&KeyHash>,
+        signed: &SignedRequest,
+    ) -> bool {
+        let token = self.credentials.issue_token(id, Scope::Agent, key_hash);
         let suffix = signed.expiration.map(|time| format!(":{time}")).unwrap_or_default();
         let digest = Sha256::digest(format!("{}:{}{suffix}", signed.prefix, token.expose_secret()));
         let expected = format!("v1_{}", BASE64_STANDARD_NO_PAD.encode(digest));
@@ -91,13 +119,20 @@ impl Adapter {
         }
     }
 
-    pub(crate) fn verify_signature(
+    /// Returns the key that the signing token names. A URL does not show it.
+    pub(crate) async fn verify_signature(
         &self,
         id: &SessionId,
         signed: &SignedRequest,
-    ) -> Result<(), E2bError> {
+    ) -> Result<Option<KeyHash>, E2bError> {
         self.check_expiration(signed)?;
-        if self.is_signer(id, signed) { Ok(()) } else { Err(reject_signature().into()) }
+        if let Some(key_hash) =
+            self.find_signing_key(id, signed, &self.sessions.list_key_hashes(id))
+        {
+            return Ok(key_hash);
+        }
+        let key_hashes = self.list_key_hashes().await?;
+        Ok(self.find_signing_key(id, signed, &key_hashes).ok_or_else(reject_signature)?)
     }
 
     /// Returns the sandbox whose token has signed. With `E2B_SANDBOX_URL`, the SDKs' URLs name none.
@@ -108,10 +143,11 @@ impl Adapter {
     ) -> Result<(Arc<Self>, SessionId), E2bError> {
         self.check_expiration(signed)?;
         for (id, tenant) in self.sessions.list_ids() {
-            if let Some(adapter) =
-                self.select_tenant(tenant).filter(|owner| owner.is_signer(&id, signed))
+            if let Some(owner) = self.select_tenant(tenant)
+                && let Some(key_hash) =
+                    owner.find_signing_key(&id, signed, &owner.sessions.list_key_hashes(&id))
             {
-                return Ok((adapter, id));
+                return Ok((owner.select_key(key_hash), id));
             }
         }
         let _waiting = self.search_limit.waiting.try_acquire().map_err(|_| {
@@ -120,12 +156,13 @@ impl Adapter {
             ))
         })?;
         let _running = self.search_limit.running.acquire().await;
-        let mut signer = None;
+        let (key_hashes, mut signer) = (self.list_key_hashes().await?, None);
         self.scan_sessions(|session| {
-            signer = self.is_signer(&session.id, signed).then_some(session.id);
+            signer = self.find_signing_key(&session.id, signed, &key_hashes).zip(Some(session.id));
             signer.is_none()
         })
         .await?;
-        Ok((self.clone(), signer.ok_or_else(reject_signature)?))
+        let (key_hash, id) = signer.ok_or_else(reject_signature)?;
+        Ok((self.select_key(key_hash), id))
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! A lifecycle call is sent with the caller's key, so the coordinators confine it. A guest request has no
 //! key, and its host name has only the sandbox's id. So that id names the tenant, and the request is sent
-//! with the gateway key, after its token has been checked.
+//! with the gateway key, after its token has been checked, and on behalf of the key that the token names.
 
 use std::sync::Arc;
 
 use sandplane_client::Client;
-use sandplane_lifecycle::{ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
+use sandplane_lifecycle::{KeyHash, ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
+use sandplane_protocol::api::hash_api_key;
 use sandplane_protocol::{ErrorCode, Token};
 
 use crate::Adapter;
@@ -73,22 +74,34 @@ impl Adapter {
             return Some(self.clone());
         }
         let token = self.gateway_key.as_ref()?.with_tenant(&tenant);
-        self.derive_adapter(tenant, token)
+        self.derive_adapter(tenant, token).map(Arc::new)
+    }
+
+    /// Returns the adapter for a guest request whose token names `key_hash`.
+    pub(crate) fn select_key(self: &Arc<Self>, key_hash: Option<KeyHash>) -> Arc<Self> {
+        let Some(hash) = &key_hash else { return self.clone() };
+        let client = self.client.with_delegating_key(hash);
+        Arc::new(Self { client, key_hash, ..Self::clone(self) })
     }
 
     /// Returns the adapter for the lifecycle calls of the holder of `key`.
     pub(crate) async fn authenticate_key(&self, key: Token) -> Result<Arc<Self>, E2bError> {
         let client = self.client.with_token(key.clone(), TenantName::default());
-        self.derive_adapter(client.get_cluster().await?.tenant, key).ok_or_else(reject_tenant)
+        let cluster = client.get_cluster().await?;
+        // Until then, an adapter of the previous release may have to accept its tokens.
+        let key_hash = hash_api_key(key.expose_secret()).filter(|_| cluster.supports_delegation);
+        let adapter = self.derive_adapter(cluster.tenant, key).ok_or_else(reject_tenant)?;
+        Ok(Arc::new(Self { key_hash, ..adapter }))
     }
 
-    fn derive_adapter(&self, tenant: TenantName, token: Token) -> Option<Arc<Self>> {
+    fn derive_adapter(&self, tenant: TenantName, token: Token) -> Option<Self> {
         // The default tenant knows the adapter's client token, so that must not sign for another.
         let credentials = match tenant.is_default() {
             true => self.credentials.clone(),
             false => Credentials::new(self.gateway_key.as_ref()?.with_tenant(&tenant)),
         };
-        Some(Arc::new(Self {
+        Some(Self {
+            key_hash: None,
             gateway_key: self.gateway_key.clone(),
             runtime: self.runtime.clone(),
             client: self.client.with_token(token, tenant.clone()),
@@ -101,7 +114,7 @@ impl Adapter {
             search_limit: self.search_limit.clone(),
             rollback_policy: self.rollback_policy,
             tenant,
-        }))
+        })
     }
 }
 

@@ -74,6 +74,7 @@ pub fn create_router(runtime: Runtime, config: RouterConfig) -> Result<Router, I
         .route("/v1/templates", get(read_preferring_first_cell).post(refuse_cell_route))
         .route("/v1/templates/{name}/tags", post(catalog::update_tags))
         .route("/v1/tenant", get(catalog::get_tenant))
+        .route("/v1/tenant/key-hashes", get(read_preferring_first_cell))
         .route("/v1/tenants", get(catalog::list_tenants))
         .route(
             "/v1/tenants/{name}",

@@ -31,6 +31,8 @@ pub struct Client {
     pub(crate) watched_sessions: WatchedSessions,
     /// See [`Self::with_member`].
     pub(crate) expected_cluster: Option<http::HeaderValue>,
+    /// See [`Self::with_delegating_key`].
+    pub(crate) delegating_key: Option<http::HeaderValue>,
 }
 
 impl Client {
@@ -49,6 +51,7 @@ impl Client {
             preferred_index: Arc::new(preferred_index.into()),
             watched_sessions: WatchedSessions::default(),
             expected_cluster: None,
+            delegating_key: None,
         })
     }
 

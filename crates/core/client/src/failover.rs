@@ -117,6 +117,7 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let mut request = request.clone();
         request.headers.extend(self.expected_cluster.clone().map(|id| (CLUSTER_HEADER, id)));
+        self.add_delegation_header(&mut request);
         let send_attempt = |url, timeout| {
             let attempt = request.send(&self.runtime, url, &self.config.api_token, timeout);
             attempt.map(|result| Ok(require_success(result?)?))

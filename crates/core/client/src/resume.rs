@@ -48,6 +48,7 @@ impl Client {
         let mut request =
             Request::new(Method::POST, format!("/v1/sessions/{id}/resume")).with_json(request);
         request.headers.insert(REQUEST_ID_HEADER, request_id.0.into());
+        self.add_delegation_header(&mut request);
         let fence = CallFence::default();
         let send_attempt = |url, timeout| self.send_resume(&request, &fence, url, timeout);
         let response = self.run_attempts(&request.method, Latency::Restore, send_attempt).await?;

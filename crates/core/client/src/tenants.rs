@@ -5,7 +5,8 @@ use std::sync::Arc;
 use http::Method;
 use sandplane_lifecycle::{KeyHash, TenantName};
 use sandplane_protocol::api::{
-    ApiKey, DeleteTenant, KeyList, KeySettings, SetTenant, Tenant, TenantList,
+    ApiKey, DeleteTenant, KeyHashList, KeyList, KeySettings, ON_BEHALF_OF_HEADER, SetTenant,
+    Tenant, TenantList,
 };
 use sandplane_protocol::{ErrorCode, Token};
 
@@ -21,6 +22,23 @@ impl Client {
         Arc::make_mut(&mut client.config).api_token = api_token;
         client.watched_sessions.tenant = tenant;
         client
+    }
+
+    /// Returns a client whose reads, resumes and updates of a session, and the bindings that those return, also end
+    /// with the revocation of the key with `hash`.
+    #[must_use]
+    pub fn with_delegating_key(&self, hash: &KeyHash) -> Self {
+        let value = hash.as_str().parse().expect("a key hash has only hexadecimal digits");
+        Self { delegating_key: Some(value), ..self.clone() }
+    }
+
+    pub(crate) fn add_delegation_header(&self, request: &mut Request) {
+        request.headers.extend(self.delegating_key.clone().map(|hash| (ON_BEHALF_OF_HEADER, hash)));
+    }
+
+    /// Returns the hashes of the valid keys of this client's tenant.
+    pub async fn list_own_key_hashes(&self) -> Result<KeyHashList, ClientError> {
+        self.get_json("/v1/tenant/key-hashes".into(), &()).await
     }
 
     /// Returns the tenant of this client's token.

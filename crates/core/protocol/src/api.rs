@@ -592,4 +592,7 @@ pub struct Cluster {
     #[serde(default)]
     #[schema(value_type = String)]
     pub tenant: sandplane_lifecycle::TenantName,
+    /// Whether every replica and host honors the header `Sandplane-On-Behalf-Of`.
+    #[serde(default)]
+    pub supports_delegation: bool,
 }

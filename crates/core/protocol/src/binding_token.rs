@@ -3,7 +3,8 @@
 //! A binding token is `<epoch>.<session tag>.<key id>.<message authentication code>`. Its key is
 //! derived from the host's token, so a host cannot issue tokens that another host accepts. The tag
 //! and the key id grant nothing: they let a host tell an outdated token from an invalid one without
-//! any state. The token of an API key ends with `.<id of that key>`, and is void once the key is revoked.
+//! any state. It ends with `.<id>` for each API key of the request that has received it, and is void once one of them is
+//! revoked.
 
 use sandplane_lifecycle::{ClusterId, Epoch, SessionId};
 
@@ -17,8 +18,9 @@ const TAG_LENGTH: usize = 12;
 pub struct BindingClaims {
     /// The session's epoch.
     pub epoch: Epoch,
-    /// The [`sandplane_lifecycle::KeyHash::to_key_id`] of the key that has received it. It needs rules version 6.
-    pub api_key_id: Option<u64>,
+    /// The [`sandplane_lifecycle::KeyHash::to_key_id`] of the key that has received it, and of the one on whose behalf
+    /// it has. Absent ones are last. They need rules version 6.
+    pub api_key_ids: [Option<u64>; 2],
 }
 
 struct BindingKey {
@@ -36,9 +38,9 @@ impl BindingKey {
     fn issue_token(
         &self,
         scope: &str,
-        BindingClaims { epoch, api_key_id }: BindingClaims,
+        BindingClaims { epoch, api_key_ids }: BindingClaims,
     ) -> Token {
-        let suffix = api_key_id.map(|id| format!(".{id:x}")).unwrap_or_default();
+        let suffix = String::from_iter(api_key_ids.iter().flatten().map(|id| format!(".{id:x}")));
         let code = blake3::keyed_hash(&self.key, format!("{scope}/{epoch}{suffix}").as_bytes());
         let token = format!("{epoch}.{}.{}.{code}{suffix}", compute_tag(scope.as_bytes()), self.id);
         token.try_into().expect("digits and hexadecimal form a valid token")
@@ -86,8 +88,8 @@ pub fn verify_binding_token(
                 "the binding token was issued for another host or with a retired key; call resume",
             )
         })?;
-    let api_key_id = fields.nth(1).and_then(|id| u64::from_str_radix(id, 16).ok());
-    let claims = BindingClaims { epoch, api_key_id };
+    let mut ids = fields.skip(1).flat_map(|id| u64::from_str_radix(id, 16));
+    let claims = BindingClaims { epoch, api_key_ids: [ids.next(), ids.next()] };
     key.issue_token(&scope, claims)
         .matches(presented)
         .then_some(claims)

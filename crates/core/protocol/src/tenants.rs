@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use http::HeaderName;
 use sandplane_lifecycle::{KeyHash, LogIndex, PriorityClass, RollbackPolicy, TenantName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -9,6 +10,10 @@ use utoipa::{IntoParams, ToSchema};
 
 /// The number of random bytes of an API key. The key is their lowercase hexadecimal form.
 pub const API_KEY_BYTES: usize = 20;
+
+/// The hash of the key on whose behalf a request is sent. It grants nothing: the request, and the binding tokens that
+/// it receives, also end with that key's revocation.
+pub const ON_BEHALF_OF_HEADER: HeaderName = HeaderName::from_static("sandplane-on-behalf-of");
 
 /// Returns the hash of `secret`, or `None` if it does not have the form of an API key.
 pub fn hash_api_key(secret: &str) -> Option<KeyHash> {
@@ -146,6 +151,17 @@ pub struct ApiKey {
 pub struct KeyList {
     /// The tenant's keys, in ascending order of hash.
     pub keys: Vec<ApiKey>,
+    /// Those that open nothing until they are added again, since a recovery may have lost their revocation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended_keys: Vec<ApiKey>,
+}
+
+/// Response of `GET /v1/tenant/key-hashes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyHashList {
+    /// The hashes of the valid keys of the caller's tenant, in ascending order.
+    #[schema(value_type = Vec<String>)]
+    pub hashes: Vec<KeyHash>,
 }
 
 /// Body of `POST /v1/cell/tenants/{name}`.

@@ -32,7 +32,7 @@ fn a_binding_token_opens_one_session_on_one_host() {
     let (old_key, new_key) = ("old-node-token-0123", "new-node-token-0123");
     let own_tokens = [new_key, old_key].map(|key| derive_host_token(key, "own"));
     let own_tokens = TokenSet::from_iter(own_tokens);
-    let claims = BindingClaims { epoch: Epoch(7), api_key_id: None };
+    let claims = BindingClaims { epoch: Epoch(7), api_key_ids: [None; 2] };
     let issue = |key, host, cluster: &str, session: &str| {
         let (cluster, session) = (cluster.parse().unwrap(), session.parse().unwrap());
         let token = issue_binding_token(&derive_host_token(key, host), &cluster, &session, claims);
@@ -52,13 +52,18 @@ fn a_binding_token_opens_one_session_on_one_host() {
     }
     let neighbor = issue(new_key, "own", "c", "neighbor");
     let neighbor_code = neighbor.rsplit_once('.').unwrap().1;
-    let key_claims = BindingClaims { api_key_id: Some(1), ..claims };
+    let key_claims = BindingClaims { api_key_ids: [Some(1), None], ..claims };
     let (cluster, session) = ("c".parse().unwrap(), "s".parse().unwrap());
     let key_token =
         issue_binding_token(&derive_host_token(new_key, "own"), &cluster, &session, key_claims);
     assert_eq!(verify(key_token.expose_secret()), Ok(key_claims));
     let without_key_id = key_token.expose_secret().strip_suffix(".1").unwrap();
+    let pair_claims = BindingClaims { api_key_ids: [Some(1), Some(2)], ..claims };
+    let pair_token =
+        issue_binding_token(&derive_host_token(new_key, "own"), &cluster, &session, pair_claims);
+    assert_eq!(verify(pair_token.expose_secret()), Ok(pair_claims));
     let invalid_tokens = [
+        pair_token.expose_secret().strip_suffix(".2").unwrap().to_owned(),
         without_key_id.to_owned(),
         format!("{without_key_id}.2"),
         format!("{}.{neighbor_code}", valid.rsplit_once('.').unwrap().0),

@@ -19,6 +19,7 @@ use sandplane_protocol::guest::ROLLBACK_COUNT_HEADER;
 use sandplane_protocol::node::GUEST_PATH_PREFIX;
 use sandplane_protocol::peer::{PEER_SOURCE, RESTORE_SOURCE_HEADER, STORE_SOURCE};
 use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
+use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{
     ApiError, BindingClaims, ErrorCode, get_bearer_token, verify_binding_token,
@@ -42,7 +43,7 @@ struct OpenRequest {
     host: Arc<Host>,
     slot: Arc<VmSlot>,
     ticket: RequestTicket,
-    api_key_id: Option<u64>,
+    api_key_ids: [Option<u64>; 2],
     /// `None` for the VM of a deleted session.
     rollback_count: Option<u64>,
     _permits: [OwnedSemaphorePermit; 2],
@@ -50,9 +51,9 @@ struct OpenRequest {
 
 impl OpenRequest {
     async fn admit(host: Arc<Host>, session: &SessionId, token: &str) -> Result<Self, ApiError> {
-        let BindingClaims { epoch, api_key_id } =
+        let BindingClaims { epoch, api_key_ids } =
             verify_binding_token(&host.config.host_tokens, &host.identity.cluster, session, token)?;
-        if is_key_revoked(&host, api_key_id) {
+        if is_key_revoked(&host, api_key_ids) {
             // The holder of the token may have another key, or have the token from one that does.
             return Err(ErrorCode::StaleEpoch.with_message(
                 "the API key that received the binding token is revoked; call resume",
@@ -77,9 +78,9 @@ impl OpenRequest {
             .map(|assignment| (assignment.intent, assignment.rollback_count));
         let rollback_count =
             assignment.and_then(|(intent, count)| (intent != Intent::Retire).then_some(count));
-        let request = Self { host, slot, ticket, api_key_id, rollback_count, _permits };
+        let request = Self { host, slot, ticket, api_key_ids, rollback_count, _permits };
         // A migration can have held it since the first check.
-        if is_key_revoked(&request.host, api_key_id) {
+        if is_key_revoked(&request.host, api_key_ids) {
             Err(create_abort_error())
         } else {
             Ok(request)
@@ -102,7 +103,7 @@ impl OpenRequest {
 
     fn is_ticket_valid(&self) -> bool {
         self.host.with_machine(&self.slot, |machine, view| machine.may_respond(&self.ticket, view))
-            && !is_key_revoked(&self.host, self.api_key_id)
+            && !is_key_revoked(&self.host, self.api_key_ids)
     }
 
     /// Keeps the request open for as long as `tunnel` is, and closes `tunnel` on an abort.
@@ -124,8 +125,24 @@ impl OpenRequest {
     }
 }
 
-fn is_key_revoked(host: &Host, api_key_id: Option<u64>) -> bool {
-    api_key_id.is_some_and(|id| host.state.lock().revoked_key_ids.contains(&id))
+fn is_key_revoked(host: &Host, api_key_ids: [Option<u64>; 2]) -> bool {
+    api_key_ids.iter().flatten().any(|id| host.state.lock().revoked_key_ids.contains(id))
+}
+
+/// Completes once a key of `request` is revoked.
+fn start_revocation_wait(request: &OpenRequest) -> Option<BoxFuture<'static, ()>> {
+    request.api_key_ids[0]?;
+    let (host, slot, ids) = (request.host.clone(), request.slot.clone(), request.api_key_ids);
+    let wait = async move {
+        loop {
+            let signal = slot.request_signal.notified();
+            if is_key_revoked(&host, ids) {
+                return;
+            }
+            signal.await;
+        }
+    };
+    Some(wait.fuse().boxed())
 }
 
 /// Holds a request until its VM's migration has made `epoch` stale, or was aborted and the VM runs again.
@@ -193,6 +210,11 @@ pub(crate) async fn proxy_request(
     let upgrade = UpgradeRequest::from_request(&request);
     let mut request = rewrite_request(request, GUEST_PATH_PREFIX.matches('/').count() + 1, "")?;
     offer_framing(&mut request);
+    // The body can continue after the response has begun.
+    if let (host, ids @ [Some(_), _]) = (open_request.host.clone(), open_request.api_key_ids) {
+        let fence = ResponseFence::new(move || is_key_revoked(&host, ids));
+        request = request.map(|body| fence.guard_body(body));
+    }
     let exchange = vm.send_request(request);
     // A valid ticket shows that the request belongs to the run in which it was admitted.
     open_request.check_may_respond().map_err(|_| to_api_error(AdmissionError::NotServing))?;
@@ -230,7 +252,8 @@ pub(crate) async fn proxy_request(
     }
     let is_stream = is_event_stream(&response);
     let guard_body = |body| {
-        let body = GuardedBody { body, open_request, grant_wait: None };
+        let revocation_wait = start_revocation_wait(&open_request);
+        let body = GuardedBody { body, open_request, grant_wait: None, revocation_wait };
         if is_stream {
             Body::new(EventStream::new(body, |body| body.open_request.mark_stream()))
         } else {
@@ -246,6 +269,8 @@ struct GuardedBody {
     open_request: OpenRequest,
     /// Holds back the next frame.
     grant_wait: Option<BoxFuture<'static, ()>>,
+    /// Ends a silent body. Every other cause of an abort also closes the VM's connection.
+    revocation_wait: Option<BoxFuture<'static, ()>>,
 }
 
 impl http_body::Body for GuardedBody {
@@ -256,6 +281,9 @@ impl http_body::Body for GuardedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.revocation_wait.as_mut().is_some_and(|wait| wait.poll_unpin(context).is_ready()) {
+            return Poll::Ready(Some(Err(axum::Error::new(create_abort_error()))));
+        }
         self.grant_wait =
             self.grant_wait.take().or_else(|| start_grant_wait(&self.open_request.host));
         if let Some(wait) = &mut self.grant_wait {

@@ -8,7 +8,7 @@ use sandplane_lifecycle::{KeyHash, LogIndex, PriorityClass, RollbackPolicy, Tena
 use sandplane_local_cluster::generate_secret;
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
-    API_KEY_BYTES, ApiKey, KeySettings, Quotas, SetTenant, Tenant, hash_api_key,
+    API_KEY_BYTES, ApiKey, KeyList, KeySettings, Quotas, SetTenant, Tenant, hash_api_key,
 };
 use serde_json::json;
 
@@ -75,6 +75,14 @@ enum TenantCommand {
     ListKeys {
         /// The tenant
         name: TenantName,
+    },
+    /// Accept an API key again that a recovery has suspended, once you know that it was not revoked
+    ConfirmKey {
+        /// The key's tenant
+        name: TenantName,
+        /// The start of the key's hash, as `list-keys` shows it
+        #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        hash: String,
     },
     /// Revoke an API key for good
     RevokeKey {
@@ -173,7 +181,14 @@ pub(crate) async fn run_tenant_command(arguments: TenantArguments) -> anyhow::Re
         }
         TenantCommand::ListKeys { name } => {
             let list = client.list_keys(&name).await?;
-            return format.print_result(&list, format_keys(&list.keys));
+            return format.print_result(&list, format_keys(&list));
+        }
+        TenantCommand::ConfirmKey { name, hash } => {
+            let (hash, settings) = find_key(&client, &name, &hash).await?;
+            let settings =
+                settings.with_context(|| format!("key {hash:.SHORT_HASH_LENGTH$} is revoked"))?;
+            let key = client.add_key(&name, &hash, &settings).await?;
+            format.print_result(&key, format_args!("confirmed key {hash:.SHORT_HASH_LENGTH$}"))
         }
         TenantCommand::RevokeKey { name, hash } => {
             let (hash, settings) = find_key(&client, &name, &hash).await?;
@@ -194,7 +209,8 @@ async fn find_key(
 ) -> anyhow::Result<(KeyHash, Option<KeySettings>)> {
     let prefix = prefix.to_ascii_lowercase();
     let has_prefix = |(hash, _): &(KeyHash, _)| hash.as_str().starts_with(&prefix);
-    let keys = client.list_keys(tenant).await?.keys.into_iter();
+    let list = client.list_keys(tenant).await?;
+    let keys = list.keys.into_iter().chain(list.suspended_keys);
     let mut keys =
         Vec::from_iter(keys.map(|key| (key.hash, Some(key.settings))).filter(has_prefix));
     if keys.is_empty() && prefix.len() >= SHORT_HASH_LENGTH {
@@ -235,10 +251,12 @@ fn format_tenants(tenants: &[Tenant]) -> String {
     format_table(["NAME", "SESSIONS", "RUNNING", "MEMORY", "SNAPSHOTS"], rows)
 }
 
-fn format_keys(keys: &[ApiKey]) -> String {
-    let rows = keys.iter().map(|ApiKey { hash, settings, .. }| {
+fn format_keys(list: &KeyList) -> String {
+    let suspended_keys = list.suspended_keys.iter().map(|key| (key, " (suspended)"));
+    let keys = list.keys.iter().map(|key| (key, "")).chain(suspended_keys);
+    let rows = keys.map(|(ApiKey { hash, settings, .. }, suffix)| {
         [
-            format!("{hash:.SHORT_HASH_LENGTH$}"),
+            format!("{hash:.SHORT_HASH_LENGTH$}{suffix}"),
             settings.priority.to_string(),
             settings.rollback_policy.unwrap_or(RollbackPolicy::Manual).to_string(),
             if settings.is_gateway { "yes" } else { "no" }.to_owned(),

@@ -1403,3 +1403,69 @@ async fn keys_of_tenants_open_only_their_own_sandboxes_and_snapshots() {
     adapter.cluster.run_cli(&format!("tenant revoke-key north {hash}")).expect_text();
     call(&north, "GET /v2/sandboxes".into(), json!({})).await.expect_status(401);
 }
+
+#[tokio::test]
+async fn revocation_ends_the_tokens_and_signed_urls_of_its_key_and_no_other() {
+    use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+    use sha2::{Digest, Sha256};
+
+    let mut adapter = Adapter::start().await;
+    let create_key = |cluster: &TestCluster, arguments: &str| {
+        cluster.run_cli(&format!("tenant create-key {arguments} --json")).expect_json()
+    };
+    adapter.cluster.run_cli("tenant create north").expect_text();
+    let gateway_key = create_key(&adapter.cluster, "default --gateway");
+    let restart_adapter = |adapter: &mut Adapter| {
+        let state = sandplane_e2b::AdapterState::default()
+            .with_gateway_key(gateway_key["secret"].as_str().unwrap().parse().ok());
+        let config = create_adapter_config(&adapter.cluster);
+        adapter.router =
+            sandplane_e2b::create_router(create_runtime(), config, "test".into(), state).unwrap();
+    };
+    // A stand-in has neither files nor ports, so only the status 401 tells a refusal.
+    let list_refusals = async |adapter: &Adapter, sandbox: &Value| {
+        let [id, token, traffic_token] = ["sandboxID", "envdAccessToken", "trafficAccessToken"]
+            .map(|field| sandbox[field].as_str().unwrap());
+        let signature = BASE64_STANDARD_NO_PAD.encode(Sha256::digest(format!("a:read::{token}")));
+        let signed_line =
+            format!("GET /files?path=a&signature=v1_{}", signature.replace('+', "%2B"));
+        let (target, port) = (("e2b-sandbox-id", id), ("e2b-sandbox-port", "80"));
+        let mut refusals = Vec::new();
+        for (line, headers) in [
+            (signed_line.as_str(), &[target][..]),
+            (&signed_line, &[]),
+            ("GET /health", &[target, ("x-access-token", token)]),
+            ("GET /files?path=a", &[target, ("x-access-token", token)]),
+            ("GET /", &[target, port, ("e2b-traffic-access-token", traffic_token)]),
+        ] {
+            refusals.push(adapter.send_request(line, headers, json!({})).await.status == 401);
+        }
+        refusals
+    };
+    for tenant in ["north", "default"] {
+        restart_adapter(&mut adapter);
+        let keys = [(); 2].map(|()| create_key(&adapter.cluster, tenant));
+        let call = async |key: &Value, line: &str, body: Value| {
+            let key = format!("e2b_{}", key["secret"].as_str().unwrap());
+            adapter.send_request(line, &[("x-api-key", &key)], body).await
+        };
+        let options = json!({ "templateID": "base", "timeout": 86_400 });
+        let created = call(&keys[0], "POST /sandboxes", options).await.expect_status(201);
+        let line = format!("POST /sandboxes/{}/connect", get_id(&created));
+        let connected = call(&keys[1], &line, json!({})).await.expect_status(200);
+        assert_eq!(list_refusals(&adapter, &created).await, [false; 5]);
+        let hashes = keys.each_ref().map(|key| key["key"]["hash"].as_str().unwrap());
+        adapter.cluster.run_cli(&format!("tenant revoke-key {tenant} {}", hashes[0])).expect_text();
+        for _ in 0..2 {
+            assert_eq!(list_refusals(&adapter, &created).await, [true; 5]);
+            assert_eq!(list_refusals(&adapter, &connected).await, [false; 5]);
+            restart_adapter(&mut adapter);
+        }
+        // The token cannot be made to name the other key, or none.
+        for replacement in [hashes[1], ""] {
+            let altered =
+                serde_json::from_str(&created.to_string().replace(hashes[0], replacement));
+            assert_eq!(list_refusals(&adapter, &altered.unwrap()).await, [true; 5]);
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::middleware::Next;
-use sandplane_lifecycle::{ApiKey, KeyHash, Refusal, TENANT_SEPARATOR, TenantName};
+use sandplane_lifecycle::{ApiKey, ClusterState, KeyHash, Refusal, TENANT_SEPARATOR, TenantName};
 use sandplane_protocol::api::hash_api_key;
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, Token, TokenSet};
@@ -14,6 +14,7 @@ use sandplane_testpoint::is_bug_planted;
 use super::conversions::to_api_error;
 use crate::CoordinatorConfig;
 use crate::controllers::recovery::read_recovered_state;
+use crate::controllers::recovery::store_witnesses::check_host_witnesses;
 use crate::node::Node;
 
 /// The tokens of the HTTP API. Clones share the sets.
@@ -62,6 +63,8 @@ pub(super) struct Principal {
     /// The owner of all that it sees. An operator who names no tenant sees everything, by qualified names.
     pub(super) tenant: Option<TenantName>,
     pub(super) key: Option<(KeyHash, Arc<ApiKey>)>,
+    /// The key on whose behalf it sends the request. That must be valid too, and grants nothing.
+    pub(super) delegating_key: Option<KeyHash>,
 }
 
 fn reject_token() -> ApiError {
@@ -77,9 +80,12 @@ impl Principal {
             .and_then(|(tenant, secret)| Some((tenant.parse::<TenantName>().ok()?, secret)));
         let secret = selection.as_ref().map_or(presented, |(_, secret)| secret);
         let mut principal = match find_role(&node.config, secret) {
-            Some(role) => {
-                Self { role, tenant: (role != Role::Operator).then(TenantName::default), key: None }
-            }
+            Some(role) => Self {
+                role,
+                tenant: (role != Role::Operator).then(TenantName::default),
+                key: None,
+                delegating_key: None,
+            },
             None => Self::find_key(node, hash_api_key(secret).ok_or_else(reject_token)?).await?,
         };
         if let Some((tenant, _)) = selection {
@@ -101,35 +107,67 @@ impl Principal {
             None => {
                 node.check_caught_up()?;
                 let _permit = node.admission.key_lookups.admit_request()?;
-                read_key(node, &hash).await?
+                require_key(node, &read_recovered_state(node).await?, &hash).await?
             }
         };
-        Ok(Self { role: Role::Client, tenant: Some(key.tenant.clone()), key: Some((hash, key)) })
+        let tenant = Some(key.tenant.clone());
+        Ok(Self { role: Role::Client, tenant, key: Some((hash, key)), delegating_key: None })
     }
 
-    /// Fails if its key was revoked before the request began, also on a replica that lags (R41).
+    /// Returns the keys whose revocation ends its request.
+    pub(super) fn list_key_hashes(&self) -> impl Iterator<Item = &KeyHash> {
+        self.key.iter().map(|(hash, _)| hash).chain(&self.delegating_key)
+    }
+
+    /// Fails if one of its keys was revoked before the request began, also on a replica that lags (R41).
     pub(super) async fn confirm_key(&self, node: &Node) -> Result<(), ApiError> {
-        let Some((hash, _)) = &self.key else { return Ok(()) };
-        if is_bug_planted("r41_stale_replica_accepts_key") {
+        if self.list_key_hashes().next().is_none()
+            || is_bug_planted("r41_stale_replica_accepts_key")
+        {
             return Ok(());
         }
-        read_key(node, hash).await.map(drop)
+        let state = read_recovered_state(node).await?;
+        for hash in Vec::from_iter(self.list_key_hashes()) {
+            require_key(node, &state, hash).await?;
+        }
+        Ok(())
     }
 
-    /// Returns a fence that closes once this replica has applied the revocation of its key, if it has one.
+    /// Returns a fence that closes once this replica has applied the revocation of one of its keys, if it has any.
     pub(super) fn create_key_fence(&self, node: &Arc<Node>) -> Option<ResponseFence> {
-        let (node, hash) = (node.clone(), self.key.as_ref()?.0.clone());
-        Some(ResponseFence::new(move || node.read(|state| state.get_key(&hash).is_none())))
+        self.list_key_hashes().next()?;
+        let (node, hashes) = (node.clone(), Vec::from_iter(self.list_key_hashes().cloned()));
+        Some(ResponseFence::new(move || {
+            node.read(|state| hashes.iter().any(|hash| state.get_key(hash).is_none()))
+        }))
     }
 }
 
-/// Reads a key with a quorum.
-async fn read_key(node: &Node, hash: &KeyHash) -> Result<Arc<ApiKey>, ApiError> {
-    let state = read_recovered_state(node).await?;
+/// Returns a key that is valid in `state`, which is the result of a quorum read.
+async fn require_key(
+    node: &Node,
+    state: &ClusterState,
+    hash: &KeyHash,
+) -> Result<Arc<ApiKey>, ApiError> {
     if state.is_awaiting_region() && !is_bug_planted("r41_imported_cell_accepts_keys") {
         return Err(to_api_error(Refusal::AwaitingRegion));
     }
-    state.get_key(hash).cloned().ok_or_else(reject_token)
+    if state.get_suspended_key(hash).is_some() {
+        return Err(ErrorCode::Unauthenticated.with_message(
+            "the key is suspended, since a recovery may have lost its revocation; an operator can \
+             confirm it with `sandplane tenant confirm-key`",
+        ));
+    }
+    let key = state.get_key(hash).cloned().ok_or_else(reject_token)?;
+    if state.get_unconfirmed_store_id().is_some() {
+        // An import may have read the revocations from an outdated bucket.
+        Box::pin(check_host_witnesses(node)).await.map_err(|error| {
+            ErrorCode::Unavailable
+                .with_message(format_args!("cannot accept an API key after a restore: {error}"))
+        })?;
+        return node.read(|state| state.get_key(hash).cloned()).ok_or_else(reject_token);
+    }
+    Ok(key)
 }
 
 fn find_role(config: &CoordinatorConfig, presented: &str) -> Option<Role> {

@@ -186,7 +186,7 @@ pub(super) async fn require_permit(
         request = confine_body(request, fence).await?;
     }
     // The check of a key waits for a quorum read, behind the backlog. A refusal must not.
-    let open_command = (class.is_resume && principal.key.is_some())
+    let open_command = (class.is_resume && principal.list_key_hashes().next().is_some())
         .then(|| node.backlog.admit_command(CommandKind::Resume, false, node.runtime.now()))
         .transpose()
         .inspect_err(|_| _ = node.resume_times.failure_count.inc())?;

@@ -36,7 +36,7 @@ pub(super) async fn probe_bindings(
 async fn probe_binding(node: &Node, id: &SessionId) -> Option<Epoch> {
     let (binding, epoch) = node.read(|state| {
         let session = state.get_session(id)?;
-        Some((create_binding(node, state, &session, None)?, session.epoch()))
+        Some((create_binding(node, state, &session, [None; 2])?, session.epoch()))
     })?;
     let _permit = node.admission.guest_requests.limit.admit_request().ok()?;
     let request = http::Request::get(format!("{}/status", binding.url))

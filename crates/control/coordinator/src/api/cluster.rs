@@ -182,6 +182,7 @@ pub(super) async fn get_cluster(
         cell: state.get_cell_number().filter(|_| state.is_open_cell()),
         region: state.get_region_id().cloned(),
         tenant: get_tenant().unwrap_or_default(),
+        supports_delegation: state.has_version6_rules(),
     })))
 }
 

@@ -106,7 +106,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         id: to_visible_name(session.id()),
         state: session.state(),
         epoch: session.epoch(),
-        binding: create_binding(node, state, session, super::scope::get_key_id()),
+        binding: create_binding(node, state, session, super::scope::get_key_ids()),
         saved_snapshot: session.get_archived_snapshot().map(|saved| api::SavedSnapshot {
             id: saved.id.to_string(),
             saved_at: jiff::Timestamp::from_millisecond(saved.unix_millis).unwrap_or_default(),
@@ -159,9 +159,9 @@ pub(super) fn create_binding(
     node: &Node,
     state: &ClusterState,
     session: &Session,
-    api_key_id: Option<u64>,
+    api_key_ids: [Option<u64>; 2],
 ) -> Option<api::Binding> {
-    let api_key_id = api_key_id.filter(|_| state.has_version6_rules());
+    let api_key_ids = if state.has_version6_rules() { api_key_ids } else { [None; 2] };
     let host =
         state.get_host(session.host().filter(|_| session.state() == SessionState::Active)?)?;
     Some(api::Binding {
@@ -171,7 +171,7 @@ pub(super) fn create_binding(
             &node.derive_host_token(host.id())?,
             state.id()?,
             session.id(),
-            BindingClaims { epoch: session.epoch(), api_key_id },
+            BindingClaims { epoch: session.epoch(), api_key_ids },
         ),
     })
 }

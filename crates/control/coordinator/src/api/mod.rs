@@ -72,7 +72,7 @@ use crate::node::Node;
         inspection::get_session_history, inspection::get_overview, uploads::list_uploads,
         activity::get_activity,
         store::get_store_status, store::seal_timeline, store::open_timeline, store::abandon_timeline,
-        tenants::get_own_tenant, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
+        tenants::get_own_tenant, tenants::list_own_key_hashes, tenants::list_tenants, tenants::get_tenant, tenants::set_tenant,
         tenants::delete_tenant, tenants::list_keys, tenants::add_key, tenants::revoke_key,
         cells::get_cell, cells::apply_step, cells::export_ids, cells::locate_session,
         cells::get_name_fence, cells::advance_name_fence,
@@ -123,6 +123,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         )
         .route("/v1/templates", get(cluster::list_templates))
         .route("/v1/tenant", get(tenants::get_own_tenant))
+        .route("/v1/tenant/key-hashes", get(tenants::list_own_key_hashes))
         .route("/v1/cluster", get(cluster::get_cluster))
         .route_layer(admit(Role::Client, &admission.session_requests))
         .merge(resume_routes)

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use axum::Router;
 use http::Uri;
 use percent_encoding::percent_decode_str;
-use sandplane_lifecycle::{ApiKey, ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
+use sandplane_lifecycle::{ApiKey, KeyHash, ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
+use sandplane_protocol::api::ON_BEHALF_OF_HEADER;
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::{ApiError, ErrorCode, get_bearer_token};
 use sandplane_runtime::Request;
@@ -63,7 +64,13 @@ fn parse_session_id(uri: &Uri) -> Option<SessionId> {
 async fn authenticate_request(node: &Node, request: &mut Request) -> Result<Principal, ApiError> {
     super::cells::check_cluster_header(node, request.headers())?;
     let presented = get_bearer_token(request.headers())?;
-    let principal = Principal::authenticate(node, presented).await?;
+    let mut principal = Principal::authenticate(node, presented).await?;
+    if let Some(value) = request.headers().get(ON_BEHALF_OF_HEADER) {
+        let hash = String::from_utf8_lossy(value.as_bytes()).parse().map_err(|error| {
+            ErrorCode::InvalidRequest.with_message(format_args!("{ON_BEHALF_OF_HEADER}: {error}"))
+        })?;
+        principal.delegating_key = Some(hash);
+    }
     if let Some(tenant) = &principal.tenant {
         qualify_path(request.uri_mut(), tenant)?;
     }
@@ -114,9 +121,13 @@ pub(super) fn get_key() -> Option<Arc<ApiKey>> {
     PRINCIPAL.with(|principal| principal.key.as_ref().map(|(_, key)| key.clone()))
 }
 
-/// Returns the id of the calling request's key, if there is such a request.
-pub(super) fn get_key_id() -> Option<u64> {
-    PRINCIPAL.try_with(|principal| Some(principal.key.as_ref()?.0.to_key_id())).ok()?
+/// Returns the ids of the calling request's keys, if there is such a request.
+pub(super) fn get_key_ids() -> [Option<u64>; 2] {
+    let get_ids = |principal: &Principal| {
+        let mut ids = principal.list_key_hashes().map(KeyHash::to_key_id);
+        [ids.next(), ids.next()]
+    };
+    PRINCIPAL.try_with(get_ids).unwrap_or_default()
 }
 
 /// See [`Principal::confirm_key`].

@@ -49,6 +49,20 @@ pub(super) async fn get_own_tenant(
     describe_tenant(&state, scope::get_tenant().unwrap_or_default()).map(Json)
 }
 
+/// List the hashes of the keys of the caller's tenant. The E2B adapter finds the signer of a URL among them.
+#[utoipa::path(
+    get, path = "/v1/tenant/key-hashes",
+    responses((status = 200, description = "The hashes", body = api::KeyHashList), (status = "default", description = "Error", body = ApiError))
+)]
+pub(super) async fn list_own_key_hashes(
+    State(node): State<Arc<Node>>,
+) -> Result<Json<api::KeyHashList>, ApiError> {
+    let (state, name) =
+        (read_recovered_state(&node).await?, scope::get_tenant().unwrap_or_default());
+    let keys = state.list_keys().filter(|(_, key)| key.tenant == name);
+    Ok(Json(api::KeyHashList { hashes: keys.map(|(hash, _)| hash.clone()).collect() }))
+}
+
 /// List all tenants.
 #[utoipa::path(
     get, path = "/v1/tenants",
@@ -132,8 +146,12 @@ pub(super) async fn list_keys(
 ) -> Result<Json<api::KeyList>, ApiError> {
     let state = read_recovered_state(&node).await?;
     state.require_tenant(&name).map_err(to_api_error)?;
-    let keys = state.list_keys().filter(|(_, key)| key.tenant == name);
-    Ok(Json(api::KeyList { keys: keys.map(|(hash, key)| describe_key(hash, key)).collect() }))
+    let describe_own_key =
+        |(hash, key): (_, &ApiKey)| (key.tenant == name).then(|| describe_key(hash, key));
+    Ok(Json(api::KeyList {
+        keys: state.list_keys().filter_map(describe_own_key).collect(),
+        suspended_keys: state.list_suspended_keys().filter_map(describe_own_key).collect(),
+    }))
 }
 
 /// Add a key: 40 random lowercase hexadecimal digits, of which the path has the SHA-256 hash.

@@ -101,3 +101,26 @@ fn request_that_follows_a_migration_stays_in_its_tenant() {
         join(migrate, join_all((0..4).map(|_| read_until_done()))).await;
     });
 }
+
+#[test]
+fn binding_token_of_a_delegated_request_ends_with_either_key() {
+    for revoked_index in [0, 1] {
+        run_script(&create_config(), &[], async |script| {
+            let keys = [add_key(script, "a").await, add_key(script, "b").await];
+            let client = keys[0].0.with_delegating_key(&keys[1].1);
+            let resume = async || client.resume_session(&script.id, &Default::default()).await;
+            let sessions = [client.get_session(&script.id).await, resume().await];
+            let guests =
+                sessions.map(|it| script.client.open_bound_guest(&it.unwrap().binding.unwrap()));
+            guests[0].get_status().await.unwrap();
+            script.client.revoke_key(&TenantName::default(), &keys[revoked_index].1).await.unwrap();
+            assert_eq!(resume().await.unwrap_err().code(), Some(ErrorCode::Unauthenticated));
+            for guest in guests {
+                assert_eq!(
+                    guest.get_status().await.unwrap_err().code(),
+                    Some(ErrorCode::StaleEpoch)
+                );
+            }
+        });
+    }
+}

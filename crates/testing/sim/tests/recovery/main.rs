@@ -15,6 +15,7 @@ mod former_buckets;
 mod imports;
 mod integrity;
 mod inventories;
+mod keys;
 mod large_state;
 mod lost_log;
 mod outdated_archive;

@@ -81,4 +81,8 @@ pub(crate) struct ClusterFields {
     /// From rules version 6 on, the counter floor that the latest recovery has replaced.
     #[tag(20)]
     pub(crate) backup_counter_floor: u64,
+    /// Whether the store can lack records of revocations that the current recovery needs: its backup precedes rules
+    /// version 6, or it has abandoned a timeline. No log of an earlier release sets it, so those replay unchanged.
+    #[tag(21)]
+    pub(crate) may_lack_revocations: bool,
 }

@@ -203,6 +203,20 @@ impl ClusterState {
         }
     }
 
+    /// Records that a recovery has given up a bucket, and with it the records of its revocations.
+    pub(crate) fn record_abandoned_revocations(&mut self) {
+        use RecoveryPhase::{Adopting, Loading, Reconciling, Restored};
+        match self.recovery_phase {
+            _ if !self.has_version6_rules() => {}
+            Some(Loading | Restored | Reconciling { .. }) => {
+                self.recovery.may_lack_revocations = true;
+            }
+            None | Some(Adopting) if self.recovery.is_imported => self.suspend_keys(),
+            // The conclusion of a replay knows whether its archive has a gap.
+            _ => {}
+        }
+    }
+
     /// Returns the phase of the recovery from a backup, while one is in progress.
     pub fn recovery_phase(&self) -> Option<RecoveryPhase> {
         self.recovery_phase
@@ -315,6 +329,9 @@ impl Transaction<'_> {
                 phase
             }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
+                if std::mem::take(&mut self.state.recovery.may_lack_revocations) {
+                    self.state.suspend_keys();
+                }
                 Some(RecoveryPhase::Adopting)
             }
             (Some(RecoveryPhase::Adopting), RecoveryStep::Finish)

@@ -126,6 +126,7 @@ impl ClusterState {
     /// Marks the state from which a new Raft group starts. It refuses everything until it is recovered.
     pub fn mark_for_recovery(&mut self) {
         (self.recovery.index_offset, self.recovery.lost_log_index) = (0, None);
+        self.recovery.may_lack_revocations = !self.has_version6_rules();
         self.start_replay();
     }
 
@@ -314,6 +315,7 @@ impl Transaction<'_> {
             ..ReplayProgress::default()
         };
         image.recovery_phase = Some(RecoveryPhase::Fencing);
+        image.recovery.may_lack_revocations = self.state.recovery.may_lack_revocations;
         image.store = self.state.store.clone();
         *self.state = image;
         Ok(())
@@ -370,6 +372,10 @@ impl Transaction<'_> {
         (self.state.counter_floor, self.state.recovery.is_imported) = (floor, false);
         if replay.has_gap && self.state.has_version6_rules() {
             self.require_region_confirmation();
+        }
+        let may_lack_revocations = std::mem::take(&mut self.state.recovery.may_lack_revocations);
+        if replay.has_gap && (may_lack_revocations || self.state.has_version6_rules()) {
+            self.state.suspend_keys();
         }
         // The iterator frees each record once it is replaced.
         for mut session in self.state.sessions.clone().into_sessions().map(Arc::unwrap_or_clone) {

@@ -56,7 +56,10 @@ impl StoreCommand {
             }
             Self::AbandonTimeline(timeline) => {
                 let abandoned = &mut transaction.state.store.abandoned_timeline;
-                *abandoned = Some(timeline).max(*abandoned);
+                if *abandoned < Some(timeline) {
+                    *abandoned = Some(timeline);
+                    transaction.state.record_abandoned_revocations();
+                }
             }
             Self::SealTimeline(timeline) => {
                 let index = transaction.index();

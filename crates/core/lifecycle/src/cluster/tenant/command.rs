@@ -16,7 +16,7 @@ pub enum TenantCommand {
     /// Deletes a tenant that owns nothing at this generation, and revokes its keys. A later cell of a region refuses it.
     #[tag(2)]
     Delete(TenantName, LogIndex),
-    /// Adds a key, unless it was revoked.
+    /// Adds a key, unless it was revoked. That ends its suspension.
     #[tag(3)]
     AddKey(KeyHash, ApiKey),
     /// Revokes a key of this tenant for good.

@@ -47,6 +47,26 @@ impl ClusterState {
         self.tenant.keys.iter().filter_map(|(hash, key)| Some((hash, key.as_deref()?)))
     }
 
+    /// Returns a key that opens nothing until it is added again, since a recovery may have lost its revocation.
+    pub fn get_suspended_key(&self, hash: &KeyHash) -> Option<&Arc<ApiKey>> {
+        self.tenant.suspended_keys.get(hash)
+    }
+
+    /// Returns all suspended keys, in ascending order of hash.
+    pub fn list_suspended_keys(&self) -> impl Iterator<Item = (&KeyHash, &ApiKey)> {
+        self.tenant.suspended_keys.iter().map(|(hash, key)| (hash, &**key))
+    }
+
+    /// Suspends every key. The caller's recovery raises the epochs, which ends the keys' binding tokens.
+    pub(crate) fn suspend_keys(&mut self) {
+        for (hash, key) in self.tenant.keys.clone() {
+            if let Some(key) = key {
+                self.tenant.keys.remove(&hash);
+                self.tenant.suspended_keys.insert(hash, key);
+            }
+        }
+    }
+
     /// Returns the ids of the keys that were revoked after `since_index` and up to `index`, for the hosts.
     pub fn list_revoked_key_ids(&self, since_index: LogIndex, index: LogIndex) -> Vec<u64> {
         let revocations = self.tenant.revocations.range((since_index.next(), 0)..);
@@ -66,15 +86,22 @@ impl Transaction<'_> {
         match self.state.tenant.keys.get(&hash) {
             Some(Some(existing)) if **existing == key => self.accepted.is_new = false,
             Some(_) => return Err(Refusal::KeyExists(hash)),
-            None => _ = self.state.tenant.keys.insert(hash, Some(Arc::new(key))),
+            None if self.state.get_suspended_key(&hash).is_some_and(|it| **it != key) => {
+                return Err(Refusal::KeyExists(hash));
+            }
+            None => {
+                self.state.tenant.suspended_keys.remove(&hash);
+                self.state.tenant.keys.insert(hash, Some(Arc::new(key)));
+            }
         }
         Ok(())
     }
 
     /// Accepts a repeat.
     pub(super) fn revoke_key(&mut self, tenant: &TenantName, hash: KeyHash) -> Result<(), Refusal> {
-        let entry = self.state.tenant.keys.get(&hash);
-        if entry.is_none_or(|entry| entry.as_ref().is_some_and(|key| key.tenant != *tenant)) {
+        let entry = self.state.tenant.keys.get(&hash).map(Option::as_ref);
+        let entry = entry.or(self.state.get_suspended_key(&hash).map(Some));
+        if entry.is_none_or(|entry| entry.is_some_and(|key| key.tenant != *tenant)) {
             return Err(Refusal::UnknownKey(tenant.clone(), hash));
         }
         self.record_revocations([hash]);
@@ -86,6 +113,7 @@ impl Transaction<'_> {
         let (index, previous_count) = (self.index(), self.state.tenant.revocations.len());
         for hash in hashes {
             let id = hash.to_key_id();
+            self.state.tenant.suspended_keys.remove(&hash);
             // A withdrawn key has no entry, and may have received tokens.
             if self.state.tenant.keys.insert(hash, None) != Some(None)
                 && self.state.has_version6_rules()

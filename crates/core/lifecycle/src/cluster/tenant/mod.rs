@@ -33,6 +33,9 @@ pub(crate) struct ClusterFields {
     /// The log index and [`KeyHash::to_key_id`] of each revocation since then.
     #[tag(4)]
     revocations: OrdSet<(LogIndex, u64)>,
+    /// The keys whose revocation a recovery may have lost. None of them is in `keys`.
+    #[tag(5)]
+    suspended_keys: OrdMap<KeyHash, Arc<ApiKey>>,
 }
 
 /// The settings of a tenant.

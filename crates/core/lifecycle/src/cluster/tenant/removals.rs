@@ -44,8 +44,8 @@ impl ClusterState {
     }
 
     fn list_tenant_keys(&self, name: &TenantName) -> Vec<KeyHash> {
-        let keys = self.list_keys().filter(|(_, key)| key.tenant == *name);
-        keys.map(|(hash, _)| hash.clone()).collect()
+        let keys = self.list_keys().chain(self.list_suspended_keys());
+        keys.filter(|(_, key)| key.tenant == *name).map(|(hash, _)| hash.clone()).collect()
     }
 
     fn list_tenant_builds(&self, name: &TenantName) -> impl Iterator<Item = &Template> {
