@@ -13,6 +13,7 @@ use sandplane_protocol::json::Checked;
 
 use super::conversions::{to_api_error, to_api_host};
 use super::problems::{MIN_UNPLACED_AGE, list_problems};
+use crate::controllers::collection::find_lag_problem;
 use crate::history::{TimedEvent, is_history_truncated, merge_events};
 use crate::node::Node;
 use crate::peers::{GetStatus, ListEvents, query_replicas};
@@ -82,8 +83,9 @@ pub(super) async fn get_overview(
             Replica { id, url: get_url(id), status: None, error: Some(format!("{error}")) }
         }
     };
-    let replicas =
-        query_replicas(&node, &GetStatus).await.into_iter().map(to_api_replica).collect();
+    let (replies, lag_problem) =
+        futures::join!(query_replicas(&node, &GetStatus), find_lag_problem(&node));
+    let replicas = replies.into_iter().map(to_api_replica).collect();
     let are_counts_unknown = node.check_caught_up().is_err();
     let cluster = node.read(Clone::clone);
     let now = node.runtime.now();
@@ -103,7 +105,9 @@ pub(super) async fn get_overview(
         replicas,
         resumes: compute_percentiles(&durations),
     };
-    Ok(Json(Overview { problems: list_problems(&overview, &cluster, unplaced), ..overview }))
+    let mut problems = list_problems(&overview, &cluster, unplaced);
+    problems.extend(lag_problem);
+    Ok(Json(Overview { problems, ..overview }))
 }
 
 fn compute_percentiles(durations: &DurationCounts) -> Option<ResumePercentiles> {

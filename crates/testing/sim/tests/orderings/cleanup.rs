@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use sandplane_lifecycle::{
     Epoch, Intent, LogIndex, SessionId, SessionState, VmContents, VmEvent, VmReport,
 };
 use sandplane_protocol::Token;
-use sandplane_protocol::api::{CreateSession, ResumeSession};
+use sandplane_protocol::api::{CreateSession, ForkSession, ResumeSession};
 use sandplane_protocol::guest::Device;
 use sandplane_protocol::host_stream::{
     HostMessage, HostReply, HostRequest, HostStream, ReplicaMessage, RequestId,
@@ -322,6 +323,93 @@ fn a_store_that_refuses_deletes_is_a_problem_until_it_deletes() {
             let codes = Vec::from_iter(problems.iter().map(|problem| problem.code.as_str()));
             assert_eq!(codes, Vec::from_iter(is_denied.then_some("collection_failing")));
         }
+    });
+}
+
+/// A lender's collection reads the manifest of each fork, and the store is slow for them.
+#[test]
+fn slow_collection_is_a_problem_and_delays_no_other_delete() {
+    const FORK_COUNT: usize = 12;
+    const READ_DELAY: Duration = Duration::from_secs(4);
+    let config = ClusterConfig { sweep_interval: 100 * LONG_DELAY, ..create_config() };
+    run_script(&config, &[], async |script| {
+        let (client, store) = (&script.client, script.cluster.store());
+        let parse_id = |name: &str| name.parse::<SessionId>().unwrap();
+        let (lender, mut fork_ids) = (parse_id("lender"), Vec::new());
+        script.create_other_session("lender").await;
+        for index in 0..FORK_COUNT {
+            client.open_guest(&lender).write(Device::Disk, 0, vec![1; 8].into()).await.unwrap();
+            let ids = vec![parse_id(&format!("fork-{index}"))];
+            fork_ids.extend(ids.clone());
+            let request = ForkSession { ids, idle: true, ..Default::default() };
+            client.fork_session(&lender, &request).await.unwrap();
+        }
+        // Each replica has a share of them.
+        let names = Vec::from_iter((0..9).map(|index| format!("other-{index}")));
+        for name in &names {
+            script.create_other_session(name).await;
+            let epoch = client.get_session(&parse_id(name)).await.unwrap().epoch;
+            client.checkpoint_session(&parse_id(name), epoch).await.unwrap();
+        }
+        script.sleep(READ_DELAY).await;
+        store.set_cost_model(|transfer| TransferCost {
+            delay: READ_DELAY * transfer.key.contains("/sessions/lender/").into(),
+            ..TransferCost::from_bytes(0)
+        });
+        client.delete_session(&lender, None).await.unwrap();
+        script.sleep(READ_DELAY / 2).await;
+        for name in &names {
+            client.delete_session(&parse_id(name), None).await.unwrap();
+        }
+        script.sleep(READ_DELAY).await;
+        let keys = store.list_keys();
+        assert!(!keys.iter().any(|key| key.contains("/sessions/other-")), "{keys:?}");
+        let list_problem_codes = async || {
+            let problems = client.get_overview().await.unwrap().problems;
+            Vec::from_iter(problems.into_iter().map(|problem| problem.code))
+        };
+        assert_eq!(list_problem_codes().await, [""; 0]);
+        script.sleep(8 * READ_DELAY).await;
+        assert_eq!(list_problem_codes().await, ["collection_lagging"]);
+        store.set_cost_model(|_| TransferCost::from_bytes(0));
+        script.sleep(3 * READ_DELAY).await;
+        assert_eq!(list_problem_codes().await, [""; 0]);
+        for id in &fork_ids {
+            client.delete_session(id, None).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn backlog_of_forks_without_objects_delays_no_other_delete() {
+    const FORK_COUNT: usize = 30;
+    const TOMBSTONE_DELAY: Duration = Duration::from_secs(6);
+    let config = ClusterConfig { sweep_interval: 100 * LONG_DELAY, ..create_config() };
+    run_script(&config, &[], async |script| {
+        let (client, store) = (&script.client, script.cluster.store());
+        let ids =
+            Vec::from_iter((0..FORK_COUNT).map(|index| format!("fork-{index}").parse().unwrap()));
+        let (parent, saved_id) = ("parent".parse().unwrap(), "saved".parse().unwrap());
+        script.create_other_session("parent").await;
+        let request = ForkSession { ids: ids.clone(), idle: true, ..Default::default() };
+        client.fork_session(&parent, &request).await.unwrap();
+        script.create_other_session("saved").await;
+        let epoch = client.get_session(&saved_id).await.unwrap().epoch;
+        client.checkpoint_session(&saved_id, epoch).await.unwrap();
+        store.set_cost_model(|transfer| TransferCost {
+            delay: TOMBSTONE_DELAY * transfer.key.contains("/tombstones/fork-").into(),
+            ..TransferCost::from_bytes(0)
+        });
+        let delete_forks = join_all(ids.iter().map(|id| client.delete_session(id, None)));
+        let delete_saved_session = async {
+            script.sleep(TOMBSTONE_DELAY / 3).await;
+            client.delete_session(&saved_id, None).await.unwrap();
+            script.sleep(TOMBSTONE_DELAY / 3).await;
+            assert!(!store.list_keys().iter().any(|key| key.contains("/sessions/saved/")));
+        };
+        let (results, ()) = futures::join!(delete_forks, delete_saved_session);
+        assert!(results.iter().all(Result::is_ok));
+        store.set_cost_model(|_| TransferCost::from_bytes(0));
     });
 }
 

@@ -4,6 +4,7 @@
 //! harmless if several replicas collect the same owner, or if a DELETE arrives late.
 
 mod loans;
+mod queues;
 mod records;
 mod sessions;
 mod status;
@@ -14,7 +15,7 @@ use sandplane_lifecycle::{Refusal, SessionId};
 use sandplane_protocol::ApiError;
 use sandplane_snapshot::{DeleteError, RestoreError, SnapshotEngine, StallError};
 
-pub(crate) use self::status::{CollectionStatus, GetCollectionProgress};
+pub(crate) use self::status::{CollectionStatus, GetCollectionProgress, find_lag_problem};
 use crate::node::Node;
 
 /// What one collection examines.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use sandplane_lifecycle::{
     CatalogCommand, ClusterState, DeadReason, Retention, Session, SessionId, SessionState,
 };
@@ -25,22 +25,6 @@ const MIN_SWEEP_STEP: Duration = Duration::from_millis(1);
 const MAX_SWEEP_STEP: Duration = Duration::from_secs(600);
 
 impl Collector<'_> {
-    pub(super) async fn collect_changed_sessions(&self) {
-        let (runtime, queue) = (&self.node.runtime, &self.node.changes.collectable_sessions);
-        *self.status.started_at.lock() = Some(runtime.now());
-        loop {
-            *self.status.backlog_start.lock() = None;
-            let mut pending_ids = Some(queue.take_all().await);
-            *self.status.backlog_start.lock() = Some(runtime.now());
-            while let Some(ids) = pending_ids {
-                let round_start = runtime.now();
-                self.collect_sessions(ids, queue).await;
-                *self.status.backlog_start.lock() = Some(round_start);
-                pending_ids = queue.take_all().now_or_never();
-            }
-        }
-    }
-
     /// The sweep has its own queue and concurrency limit, so that its backlog never delays a changed session.
     pub(super) async fn sweep_sessions(&self) {
         let queue = WorkSet::new();
@@ -53,7 +37,11 @@ impl Collector<'_> {
     }
 
     /// Runs one round, and adds its failures to `retry_queue`.
-    async fn collect_sessions(&self, ids: BTreeSet<SessionId>, retry_queue: &WorkSet<SessionId>) {
+    pub(super) async fn collect_sessions(
+        &self,
+        ids: BTreeSet<SessionId>,
+        retry_queue: &WorkSet<SessionId>,
+    ) {
         let runtime = &self.node.runtime;
         let collect = async |id: SessionId| {
             // A recovery refuses the commands of a collection, but they would still fill the log.

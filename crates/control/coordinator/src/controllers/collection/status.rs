@@ -6,12 +6,17 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use sandplane_encoding::Numbered;
 use sandplane_lifecycle::Instant;
+use sandplane_protocol::inspection::Problem;
 use sandplane_protocol::rpc::Rpc;
 use serde::{Deserialize, Serialize};
 
+use super::queues::Queue;
 use super::{CollectionError, Target};
 use crate::node::Node;
-use crate::peers::PeerQuery;
+use crate::peers::{PeerQuery, query_replicas};
+
+/// A longer wait of deleted data for its collection is a problem.
+const MAX_DELETION_BACKLOG_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct CollectionStatus {
@@ -21,8 +26,8 @@ pub(crate) struct CollectionStatus {
     failed_target: Mutex<Option<Target>>,
     /// When the collection of changed sessions began.
     pub(super) started_at: Mutex<Option<Instant>>,
-    /// Each change before this time has had an attempt. `None` if no change is waiting.
-    pub(super) backlog_start: Mutex<Option<Instant>>,
+    /// For each [`Queue`]: each change before this time has had an attempt. `None` if no change is waiting.
+    pub(super) backlog_starts: Mutex<[Option<Instant>; Queue::ALL.len()]>,
 }
 
 impl CollectionStatus {
@@ -65,6 +70,9 @@ pub(crate) struct CollectionProgress {
     /// Each change that is older has had an attempt.
     #[tag(2)]
     pub(super) backlog_age: Duration,
+    /// The same for the changes that can delete a session's data for good.
+    #[tag(3)]
+    deletion_backlog_age: Duration,
 }
 
 impl Rpc for GetCollectionProgress {
@@ -80,9 +88,23 @@ impl PeerQuery for GetCollectionProgress {
             return None;
         }
         let uptime = now - (*status.started_at.lock())?;
-        Some(CollectionProgress {
-            uptime,
-            backlog_age: now - status.backlog_start.lock().unwrap_or(now),
-        })
+        let starts = *status.backlog_starts.lock();
+        let get_age = |queue: Queue| now - starts[queue as usize].unwrap_or(now);
+        let deletion_backlog_age = get_age(Queue::Deleted).max(get_age(Queue::Lenders));
+        let backlog_age = deletion_backlog_age.max(get_age(Queue::Other));
+        Some(CollectionProgress { uptime, backlog_age, deletion_backlog_age })
     }
+}
+
+/// Returns a warning if deleted data has waited on any replica for [`MAX_DELETION_BACKLOG_AGE`].
+pub(crate) async fn find_lag_problem(node: &Node) -> Option<Problem> {
+    let replies = query_replicas(node, &GetCollectionProgress).await.into_iter();
+    let age = replies.filter_map(|(_, reply)| Some(reply.ok()??.deletion_backlog_age)).max()?;
+    (age >= MAX_DELETION_BACKLOG_AGE).then(|| {
+        let message = format!(
+            "the data of deleted sessions, forks or named snapshots has waited for up to {} s for its removal from the object store",
+            age.as_secs()
+        );
+        Problem::warning("collection_lagging", message)
+    })
 }
