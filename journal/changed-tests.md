@@ -97,3 +97,4 @@ The detailed `fleet-roll` with seed 1 measures a `changing_resume_p50_seconds` o
 |---|---|---|---|
 | `swarm`: `not_recovered`, `unbound_vm_can_run` and `answered_writes_not_saved` | [Three false alarms](bugs/swarm-seeds-of-the-final-code.md) | The product was right in each seed | Each exempts one state |
 | `overview_reports_a_dead_host_until_it_is_drained` | Expects `no_ready_host` while its only host is drained, and no problem after an undrain | It expected no problem, which was [the bug](bugs/dashboard-hides-missing-capacity.md) | Stricter |
+| `swarm`: `session_not_expired` | A session whose retention [follows a recounted timeout](bugs/capacity-pressure-starts-retention.md) has 16 s more, the longest such timeout | Its retention now starts that much later | All other sessions keep their deadline, and the monitor now forbids the earlier deletion. No other model has checked this change. |

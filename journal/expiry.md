@@ -40,5 +40,5 @@ Testers then deleted sessions in six more ways. Each time the absence of a recor
 
 A first version trusted the leader's own readiness. It deleted a session in one of three seeds of a pause of both followers for 2 s, which that leader did not notice.
 
-Still assumed: a majority of the wall clocks is right (a step that the leader sees shortens no timeout), and an interruption between two checks only delays requests. A request that a router or an adapter refuses by itself postpones nothing,
-and a new leader does not know the former one's probes. A session that is drained before the switch to version 6 is kept until its next resume: those rules record nothing for an evict call on an `idle` session, so it may have been paused.
+Still assumed: a majority of the wall clocks is right (a step that the leader sees shortens no timeout), and an interruption between two checks only delays requests. A request that a router or an adapter refuses by itself postpones nothing.
+A session that is drained before the switch to version 6 is kept until its next resume: those rules record nothing for an evict call on an `idle` session, so it may have been paused.

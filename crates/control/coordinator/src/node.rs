@@ -18,6 +18,7 @@ use crate::backlog::CommitBacklog;
 use crate::controllers::collection::CollectionStatus;
 use crate::controllers::expiry::FailedRequests;
 use crate::controllers::expiry::availability::Availability;
+use crate::controllers::expiry::host_urls::HostUrls;
 use crate::controllers::leases::{LeaseController, Leases};
 use crate::controllers::pressure::CapacityQueue;
 use crate::controllers::recovery::{RecoveryState, mark_backup_for_recovery};
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub(crate) admission: Admission,
     pub(crate) availability: Availability,
     pub(crate) failed_requests: FailedRequests,
+    pub(crate) host_urls: HostUrls,
     /// The named snapshots whose latest change may lack its record in the store.
     pub(crate) unrecorded_names: crate::changes::WorkSet<sandplane_lifecycle::SnapshotName>,
     /// Set once the cluster has an id.
@@ -64,6 +66,7 @@ impl Node {
             admission,
             availability: Availability::default(),
             failed_requests: FailedRequests::default(),
+            host_urls: HostUrls::default(),
             unrecorded_names: crate::changes::WorkSet::new(),
             engine: OnceLock::new(),
             archived_log: OnceLock::new(),

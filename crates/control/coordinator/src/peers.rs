@@ -20,6 +20,7 @@ use crate::controllers::archive::exchange::ExchangeArchiveEnd;
 use crate::controllers::collection::GetCollectionProgress;
 use crate::controllers::expiry::GetWallTime;
 use crate::controllers::expiry::availability::GetAvailability;
+use crate::controllers::expiry::host_urls::AnnounceInterruptions;
 use crate::controllers::placement::relay::GetStreamStates;
 use crate::controllers::recovery::host_stores::{ChallengeHost, answer_host_challenge};
 use crate::controllers::recovery::joint_restart::GetComparisonStage;
@@ -91,6 +92,7 @@ impl PeerQuery for GetSupportedRules {
 pub(crate) fn create_router(node: &Arc<Node>) -> Router {
     Router::new()
         .route(AnnounceDrainWaits::PATH, post(answer_query::<AnnounceDrainWaits>))
+        .route(AnnounceInterruptions::PATH, post(answer_query::<AnnounceInterruptions>))
         .route(ExchangeArchiveEnd::PATH, post(exchange_archive_end))
         .route(ListEvents::PATH, post(answer_query::<ListEvents>))
         .route(GetAppliedEpoch::PATH, post(answer_query::<Batch<GetAppliedEpoch>>))

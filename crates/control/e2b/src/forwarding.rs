@@ -22,8 +22,10 @@ use crate::error::E2bError;
 use crate::reattachment::RollbackCount;
 use crate::response_length::require_known_length;
 use crate::sandbox::{
-    SandboxState, get_state, has_auto_resume, is_revivable, reject_rollback, require_live,
+    SandboxState, get_state, has_auto_resume, is_evicted_without_pause, is_revivable,
+    reject_rollback, require_live,
 };
+use crate::timeout_renewal::TimeoutRenewal;
 
 /// How often a request without a response checks that its sandbox still runs.
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -91,10 +93,13 @@ impl Adapter {
                 })?;
         }
         let send = async |body, is_resume_required| {
-            let (binding, fence, rollback_count) =
+            let (binding, fence, rollback_count, renewal) =
                 self.find_binding(id, is_resume_required).await?;
             let request = Request::from_parts(parts.clone(), body);
             let mut delivery = self.send_request(id, &binding, fence, path_prefix, request).await;
+            if delivery.is_ok() {
+                renewal.record_answer();
+            }
             match &mut delivery {
                 Ok(Delivery::Answered(response)) => {
                     response.extensions_mut().insert(rollback_count);
@@ -131,7 +136,7 @@ impl Adapter {
         &self,
         id: &SessionId,
         is_resume_required: bool,
-    ) -> Result<(Binding, ResponseFence, RollbackCount), E2bError> {
+    ) -> Result<(Binding, ResponseFence, RollbackCount, TimeoutRenewal), E2bError> {
         let rollbacks = self.client.watch_rollbacks(id);
         let (mut session, mut is_cached) = self.find_recent_session(id).await?;
         if is_cached && !self.probe_binding(&session).await {
@@ -142,7 +147,9 @@ impl Adapter {
         if !(has_auto_resume(&session) && is_revivable(&session)) {
             session = require_live(session)?;
         }
-        if has_auto_resume(&session) && (is_resume_required || session.binding.is_none()) {
+        if is_evicted_without_pause(&session)
+            || (has_auto_resume(&session) && (is_resume_required || session.binding.is_none()))
+        {
             // The resume's epoch would abort the requests that the eviction lets finish.
             if session.state == SessionState::Evicting {
                 let wait = self.open_requests.wait_for_state(&self.tenant, id, false);
@@ -153,7 +160,6 @@ impl Adapter {
             let is_settled =
                 |it: &Session| !matches!(it.state, SessionState::Resuming | SessionState::Evicting);
             session = self.client.wait_for_session(id, is_settled).await?;
-            session = self.keep_evicted_sandbox(session).await?;
         }
         if session.rollback_required && !session.resume_rolls_back {
             return Err(reject_rollback(&session));
@@ -161,22 +167,8 @@ impl Adapter {
         let session = require_live(session)?;
         let (fence, rollback_count) =
             (create_fence(rollbacks, &session), RollbackCount(session.rollback_count));
-        Ok((session.binding.ok_or_else(|| E2bError::Paused(id.clone()))?, fence, rollback_count))
-    }
-
-    /// Keeps the timeout from killing a sandbox that a drain or capacity pressure has evicted, and that has a request.
-    /// In E2B it would be running.
-    async fn keep_evicted_sandbox(&self, session: Session) -> Result<Session, E2bError> {
-        let id = &session.id;
-        if !session.expiry.delete_on_timeout || session.expires_at.is_none() {
-            return Ok(session);
-        }
-        if session.expiry.retention_seconds.is_none() {
-            return self.resume_session(id).await;
-        }
-        // `expires_at` can be the end of a paused sandbox's retention. The update restarts only a running timeout.
-        self.update_timeout(id, |it| it.idle_timeout_seconds).await?;
-        Ok(session)
+        let binding = session.binding.clone().ok_or_else(|| E2bError::Paused(id.clone()))?;
+        Ok((binding, fence, rollback_count, self.start_timeout_renewal(&session)))
     }
 
     /// Returns whether a host serves the binding of `session`. The probe is activity.

@@ -28,6 +28,7 @@ mod sandbox;
 mod session_cache;
 mod signature;
 mod tenants;
+mod timeout_renewal;
 
 use std::sync::Arc;
 

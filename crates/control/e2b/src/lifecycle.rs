@@ -24,8 +24,8 @@ use crate::options::{
 };
 use crate::sandbox::{
     MANUAL_RESUME_KEY, OPTIONS_HASH_KEY, PUBLIC_PORTS_KEY, STAGED_CREATE_KEY, STARTED_AT_KEY,
-    SandboxState, get_cpu_count, get_state, is_revivable, reject_rollback, require_complete,
-    require_live,
+    SandboxState, get_cpu_count, get_state, is_evicted_without_pause, is_revivable,
+    reject_rollback, require_complete, require_live,
 };
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
@@ -81,7 +81,9 @@ pub(crate) async fn connect_sandbox(
         (adapter.parse_sandbox_id(&id)?, read_options(body).await?);
     let session = require_complete(adapter.find_session(&id).await?)?;
     options.validate(get_cpu_count(session.platform.as_ref()), session.memory_bytes)?;
-    let is_running = |session: &Session| get_state(session) == Some(SandboxState::Running);
+    let is_running = |session: &Session| {
+        get_state(session) == Some(SandboxState::Running) || is_evicted_without_pause(session)
+    };
     let was_running = is_running(&session);
     // A dead session refuses the update of its timeout.
     let was_dead = is_revivable(&session);
@@ -131,14 +133,18 @@ pub(crate) async fn set_timeout(
         let Timeout(seconds) =
             timeout.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
         adapter.update_timeout(&session.id, |_| Some(seconds)).await?;
-    } else if get_state(&session) != Some(SandboxState::Running) {
-        require_live(session)?;
-    } else if session.expiry.delete_on_timeout {
-        return kill_sandbox(Extension(adapter), Path(id)).await;
-    } else {
-        adapter.client.evict_session(&session.id, session.epoch).await?;
+        return Ok(StatusCode::NO_CONTENT);
     }
-    Ok(StatusCode::NO_CONTENT)
+    // A pause that is still being saved has cancelled the timeout, and capacity pressure has not.
+    let is_unpaused = session.is_timeout_running
+        || matches!(session.state, SessionState::Active | SessionState::Resuming);
+    if session.expiry.delete_on_timeout && is_unpaused {
+        return kill_sandbox(Extension(adapter), Path(id)).await;
+    }
+    match pause_sandbox(Extension(adapter), Path(id), Body::from("{}")).await {
+        Err(E2bError::AlreadyPaused(_)) => Ok(StatusCode::NO_CONTENT),
+        result => result,
+    }
 }
 
 pub(crate) async fn set_retention(
@@ -297,9 +303,9 @@ impl Adapter {
     }
 
     /// Keeps an idle sandbox until its next resume. A drain or capacity pressure may have evicted it, after
-    /// which its timeout still kills it.
+    /// which its timeout still kills it, or delays its retention.
     async fn cancel_timeout(&self, session: &Session) -> Result<(), E2bError> {
-        if session.expiry.delete_on_timeout
+        if (session.expiry.delete_on_timeout || session.is_timeout_running)
             && let Err(error) = self.client.evict_session(&session.id, session.epoch).await
         {
             return Err(self.explain_failure(&session.id, error).await);

@@ -111,6 +111,14 @@ pub(crate) fn has_auto_resume(session: &Session) -> bool {
     !session.metadata.contains_key(MANUAL_RESUME_KEY)
 }
 
+/// Returns whether `session` has an expiry, and is evicted although no client has paused it. In E2B it would be running.
+pub(crate) fn is_evicted_without_pause(session: &Session) -> bool {
+    session.is_timeout_running
+        && matches!(session.state, SessionState::Evicting | SessionState::Idle)
+        && !session.rollback_required
+        && !session.resume_rolls_back
+}
+
 /// Returns whether `session` is dead, but a resume returns to its VM, restarts it, or succeeds once a stored object
 /// is put back.
 pub(crate) fn is_revivable(session: &Session) -> bool {

@@ -114,6 +114,10 @@ pub struct Session {
     /// When it expires while it is idle, in RFC 3339 format. Set within a second after it has become idle.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<jiff::Timestamp>,
+    /// Whether it has an `expiry`, and its idle timeout has yet to delete it or to start its retention. An evict call
+    /// ends that until the next resume, and a drain or capacity pressure does not. Absent if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_timeout_running: bool,
     /// What the guest may reach.
     #[schema(value_type = NetworkPolicySchema)]
     #[serde(default)]

@@ -22,7 +22,7 @@ use sandplane_protocol::proxy::{rewrite_request, rewrite_response};
 use sandplane_protocol::response_fence::ResponseFence;
 use sandplane_protocol::tunnel::{Tunnel, UpgradeRequest, offer_framing};
 use sandplane_protocol::{
-    ApiError, BindingClaims, ErrorCode, get_bearer_token, verify_binding_token,
+    ApiError, BindingClaims, ErrorCode, RequestLimit, get_bearer_token, verify_binding_token,
 };
 use sandplane_runtime::{Body, Request, Response};
 use sandplane_testpoint::record_coverage;
@@ -62,7 +62,12 @@ impl OpenRequest {
         let slot = host.state.lock().find_session_vm(session).cloned();
         let slot = slot.ok_or_else(|| to_api_error(AdmissionError::NotServing))?;
         slot.request_limit.reclaim_permit(RECLAIM_THRESHOLD);
-        let _permits = [slot.request_limit.admit_request()?, host.request_limit.admit_request()?];
+        let record_refusal = |error| {
+            host.with_machine(&slot, |machine, view| machine.record_refused_request(epoch, view))
+                .map_or_else(to_api_error, |()| error)
+        };
+        let take_permit = |limit: &RequestLimit| limit.admit_request().map_err(record_refusal);
+        let _permits = [take_permit(&slot.request_limit)?, take_permit(&host.request_limit)?];
         let mut result =
             host.with_machine(&slot, |machine, view| machine.admit_request(epoch, view));
         if result == Err(AdmissionError::Migrating) {

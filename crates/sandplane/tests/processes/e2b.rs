@@ -447,6 +447,46 @@ async fn guest_request_resumes_a_sandbox_only_with_auto_resume() {
 }
 
 #[tokio::test]
+async fn drained_sandbox_with_an_expiry_counts_as_running_until_a_pause() {
+    let cluster = TestCluster::start_with(|options| {
+        options.host_settings.extend(toml::toml! { evict_on_drain = true });
+    });
+    let adapter = Adapter::start_on(cluster.await);
+    let client = &adapter.cluster.client;
+    let mut sandboxes = Vec::new();
+    for _ in 0..4 {
+        let options = json!({
+            "autoPause": false, "autoResume": { "enabled": false }, "pausedRetentionSeconds": 86_400,
+        });
+        sandboxes.push(adapter.create_sandbox(options).await);
+    }
+    for host in client.list_hosts().await.unwrap() {
+        client.drain_host(&host.id, host.generation).await.unwrap();
+    }
+    for sandbox in &sandboxes {
+        client.wait_for_session_state(&get_id(sandbox), SessionState::Idle).await.unwrap();
+    }
+    for host in client.list_hosts().await.unwrap() {
+        client.undrain_host(&host.id, host.generation).await.unwrap();
+    }
+    let [requested, connected, killed, paused] = &sandboxes[..] else { unreachable!() };
+    let post = async |sandbox, call: &str, body| {
+        adapter.call_api(&format!("POST /sandboxes/{}/{call}", get_id(sandbox)), body).await
+    };
+    // A stand-in VM answers, but not as a guest agent.
+    adapter.call_agent("GET /status", requested).await.expect_error(502, "write_sequence");
+    post(connected, "connect", json!({ "timeout": 5000 })).await.expect_status(200);
+    let session = client.get_session(&get_id(connected)).await.unwrap();
+    assert_eq!(session.idle_timeout_seconds, Some(86_400));
+    post(paused, "pause", json!({})).await.expect_status(409);
+    adapter.call_agent("GET /status", paused).await.expect_error(502, "auto_resume is off");
+    for (sandbox, expected_status) in [(killed, 404), (paused, 200)] {
+        post(sandbox, "timeout", json!({ "timeout": 0 })).await.expect_status(204);
+        adapter.call_sandbox("GET", sandbox, "").await.expect_status(expected_status);
+    }
+}
+
+#[tokio::test]
 async fn timeout_of_a_running_sandbox_is_shortened_neither_by_connect_nor_by_a_repeated_create() {
     let adapter = Adapter::start().await;
     let headers = [("x-api-key", adapter.api_key.as_str()), ("idempotency-key", "key")];
@@ -496,6 +536,34 @@ async fn guest_request_is_sent_again_only_after_a_refusal_of_its_binding() {
     adapter.mock_cluster(&sandbox, json!({}), create_routes).await;
     adapter.call_agent("POST /init", &sandbox).await.expect_error(502, "unknown outcome of {}");
     assert_eq!(counts.map(|count| count.load(Ordering::SeqCst)), [2, 1]);
+}
+
+#[tokio::test]
+async fn request_that_its_host_does_not_answer_restarts_a_timeout_that_kills() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({ "autoPause": false })).await;
+    let (sender, mut updates) = mpsc::unbounded_channel();
+    let create_routes = |session| {
+        let update = async move |body: String| {
+            sender.send(serde_json::from_str::<Value>(&body).unwrap()).unwrap();
+            Json(session)
+        };
+        Router::new()
+            .route("/refused", get(StatusCode::BAD_GATEWAY))
+            .route("/unanswered", get(std::future::pending::<()>))
+            .route("/v1/sessions/{id}/idle-timeout", post(update))
+    };
+    adapter.mock_cluster(&sandbox, json!({}), create_routes).await;
+    let mut check_update = async || {
+        let update = tokio::time::timeout(WAIT_TIMEOUT, updates.recv()).await.unwrap().unwrap();
+        assert_eq!(update["seconds"], 86_400);
+    };
+    adapter.call_agent("GET /refused", &sandbox).await.expect_status(502);
+    check_update().await;
+    tokio::select! {
+        reply = adapter.call_agent("GET /unanswered", &sandbox) => panic!("{reply:?}"),
+        () = check_update() => {}
+    }
 }
 
 #[tokio::test]

@@ -148,6 +148,7 @@ fn to_api_session(node: &Node, state: &ClusterState, session: &Session) -> api::
         expires_at: session
             .get_expiry_time()
             .and_then(|time| jiff::Timestamp::from_millisecond(time).ok()),
+        is_timeout_running: session.has_running_timeout(),
         network: session.network().get_policy().clone(),
         network_generation: session.network().generation,
         priority: session.get_priority(),

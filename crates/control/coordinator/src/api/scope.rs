@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use axum::Router;
-use http::Uri;
+use http::{Method, Uri};
 use percent_encoding::percent_decode_str;
 use sandplane_lifecycle::{ApiKey, KeyHash, ScopedName, SessionId, TENANT_SEPARATOR, TenantName};
 use sandplane_protocol::api::ON_BEHALF_OF_HEADER;
@@ -18,12 +18,14 @@ use sandplane_testpoint::is_bug_planted;
 use tower::{ServiceExt, service_fn};
 
 use super::access::Principal;
-use crate::controllers::expiry::record_failed_request;
+use crate::controllers::expiry::{postpone_expiry_after, record_failed_request};
 use crate::node::Node;
 
 const SESSION_PREFIX: &str = "/v1/sessions/";
 /// The paths whose next segment is a [`ScopedName`].
 const SCOPED_PREFIXES: [&str; 3] = [SESSION_PREFIX, "/v1/snapshots/", "/v1/templates/"];
+/// The calls that restart a session's timeout or retention without a resume, and can then wait for the store.
+const USE_ROUTES: [&str; 5] = ["checkpoint", "expiry", "fork", "idle-timeout", "snapshots"];
 /// The routes between nodes check their own tokens.
 const NODE_PREFIX: &str = "/node/";
 
@@ -43,7 +45,13 @@ pub(crate) fn add_authentication(node: Arc<Node>, router: Router) -> Router {
                 client_uri = authentication.is_ok().then(|| request.uri().clone());
                 request.extensions_mut().insert(authentication);
             }
-            router.oneshot(request).await.inspect(|response| {
+            let used_uri = client_uri.as_ref().filter(|uri| is_session_use(request.method(), uri));
+            let call = router.oneshot(request);
+            let result = match used_uri.and_then(parse_session_id) {
+                Some(id) => Box::pin(postpone_expiry_after(&node, id, call)).await,
+                None => call.await,
+            };
+            result.inspect(|response| {
                 let code = response.extensions().get::<ErrorCode>();
                 let failed_uri =
                     client_uri.filter(|_| code.is_some_and(|code| code.is_transient()));
@@ -53,6 +61,12 @@ pub(crate) fn add_authentication(node: Arc<Node>, router: Router) -> Router {
             })
         }
     }))
+}
+
+/// Returns whether a request for a session is one of [`USE_ROUTES`].
+fn is_session_use(method: &Method, uri: &Uri) -> bool {
+    let route = uri.path().strip_prefix(SESSION_PREFIX).and_then(|rest| rest.split_once('/'));
+    method == Method::POST && route.is_some_and(|(_, route)| USE_ROUTES.contains(&route))
 }
 
 /// Returns the session of a qualified path.

@@ -158,7 +158,7 @@ impl Transaction<'_> {
         let delays_vms = std::mem::replace(&mut self.delays_vms, false);
         for mut session in self.state.sessions.clone().list_after(None).map(Arc::unwrap_or_clone) {
             let is_reset = self.upgrade_recovered_policies(&mut session);
-            if session.expiry_policy().deletes_on_timeout {
+            if session.expiry_policy() != Default::default() {
                 self.upgrade_timeout(&mut session);
             } else if !is_reset {
                 continue;

@@ -59,6 +59,23 @@ impl VmMachine {
         Ok(RequestTicket { abort_count: self.abort_count, is_stream: false })
     }
 
+    /// Records that a limit on open requests has refused one for `epoch`. If the timeout deletes the session, that
+    /// is activity, or else the error tells the client to resume (R42).
+    pub fn record_refused_request(
+        &mut self,
+        epoch: Epoch,
+        host: &HostView,
+    ) -> Result<(), AdmissionError> {
+        if self.assignment().is_some_and(|assignment| assignment.deletes_on_timeout) {
+            match self.admit_request(epoch, host) {
+                Ok(ticket) => _ = self.finish_request(&ticket, host.now),
+                Err(AdmissionError::Migrating) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Records that the response to `ticket` need not end by itself, so that a migration cuts it at once.
     /// Returns whether one was waiting for it.
     pub fn mark_stream(&mut self, ticket: &mut RequestTicket) -> bool {

@@ -4,6 +4,7 @@ use sandplane_lifecycle::*;
 use sandplane_testpoint::run_with_planted_bug;
 
 use crate::fixture::{Fixture, create_request, get_session_id, parse_name};
+use crate::vm::Agent;
 
 const RETENTION: ExpiryPolicy =
     ExpiryPolicy { deletes_on_timeout: false, retention: Some(Duration::from_secs(10)) };
@@ -233,6 +234,76 @@ fn evict_call_cancels_the_timeout_of_an_idle_session_until_its_resume() {
     let host = fixture.get_session().host().unwrap().to_string();
     fixture.report(&host, VmEvent::Restored);
     assert!(fixture.get_assignment(&host).deletes_on_timeout);
+}
+
+#[test]
+fn retention_follows_the_timeout_unless_that_has_ended_or_is_cancelled() {
+    let request_eviction: fn(&mut Fixture) =
+        |fixture| _ = fixture.commit(SessionCommand::Evict(get_session_id(), Epoch(1)));
+    type Step = fn(&mut Fixture);
+    let causes: [(Step, i64); 5] = [
+        (|fixture| fixture.report_idle("a"), 0),
+        (request_eviction, 0),
+        (Fixture::start_early_eviction, TIMEOUT_MILLIS),
+        (
+            |fixture| {
+                _ = fixture.commit(SessionCommand::ForceDrainEviction(get_session_id(), Epoch(1)))
+            },
+            TIMEOUT_MILLIS,
+        ),
+        (
+            |fixture| {
+                fixture.report_idle("a");
+                fixture.update_timeout();
+            },
+            TIMEOUT_MILLIS,
+        ),
+    ];
+    for (start_eviction, delay_millis) in causes {
+        let mut fixture = Fixture::with_active_session();
+        fixture.set_expiry(RETENTION);
+        start_eviction(&mut fixture);
+        fixture.commit(fixture.create_completion("a"));
+        fixture.commit(fixture.find_expiry_command(0).unwrap());
+        assert_eq!(fixture.get_session().get_expiry_time(), Some(delay_millis + 10_000));
+        assert_eq!(fixture.find_expiry_command(delay_millis + 9_999), None);
+        assert!(fixture.find_expiry_command(delay_millis + 10_000).is_some());
+        request_eviction(&mut fixture);
+        fixture.find_expiry_command(0).map(|start| fixture.commit(start));
+        assert_eq!(fixture.get_session().get_expiry_time(), Some(10_000));
+    }
+}
+
+#[test]
+fn short_retention_does_not_end_a_timeout_that_a_leader_counts() {
+    let mut fixture = Fixture::with_active_session();
+    fixture.set_expiry(ExpiryPolicy { deletes_on_timeout: true, ..RETENTION });
+    fixture.start_early_eviction();
+    fixture.commit(fixture.create_completion("a"));
+    fixture.assert_whole_timeout(5_000);
+}
+
+#[test]
+fn request_that_a_limit_refuses_keeps_its_session_or_tells_the_client_to_resume() {
+    let mut agent = Agent::with_running_vm();
+    let (session, generation, policy) = (get_session_id(), Generation(0), DELETE_ON_TIMEOUT);
+    agent.commit(SessionCommand::UpdateExpiryPolicy { session, generation, policy });
+    let timeout = agent.view.idle_timeout;
+    let advance_time = |agent: &mut Agent, duration| {
+        agent.advance_time(duration);
+        agent.view.lease.record_contact(agent.view.now, timeout);
+    };
+    advance_time(&mut agent, Duration::ZERO);
+    for _ in 0..2 {
+        advance_time(&mut agent, timeout * 2 / 3);
+        assert_eq!(agent.get_pending_event(), None);
+        agent.machine.record_refused_request(Epoch(1), &agent.view).unwrap();
+    }
+    advance_time(&mut agent, timeout);
+    agent.send_report();
+    assert_eq!(agent.next_action(), Action::Freeze);
+    let result = agent.machine.record_refused_request(Epoch(1), &agent.view);
+    assert_eq!(result, Err(AdmissionError::NotServing));
 }
 
 #[test]

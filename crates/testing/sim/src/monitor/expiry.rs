@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sandplane_lifecycle::{
-    ClusterState, Command, Generation, Session, SessionCommand, SessionId, SessionState,
+    ClusterState, Command, Generation, PlacementCommand, Session, SessionCommand, SessionId,
+    SessionState,
 };
 use sandplane_protocol::api;
 
@@ -24,12 +25,14 @@ pub(crate) struct ExpiryTruth {
 
 #[derive(Default)]
 struct SessionUse {
-    /// Its latest guest request, resume or update of its timeout, or the end of its VM's latest freeze.
+    /// Its latest guest request, resume, checkpoint, fork or update of its timeout, or the end of its VM's latest freeze.
     use_time: Duration,
     /// Its latest resume.
     resume_time: Duration,
-    /// When it last became `idle`, or its policy was replaced.
+    /// When it last became `idle`, was used without a resume, or its policy was replaced.
     retention_start: Duration,
+    /// Whether capacity pressure has evicted it under an expiry, and no evict call or resume has followed.
+    is_evicted_early: bool,
     /// Whether an evict call has succeeded, and no resume has followed it.
     is_timeout_cancelled: bool,
     /// The `idle_timeout_version` of the latest successful update, and its timeout.
@@ -41,6 +44,10 @@ struct SessionUse {
 /// What a command means for its session's expiry.
 pub(super) enum ExpiryEvent {
     Resume(SessionId),
+    /// A checkpoint, with which a fork or a named snapshot begins too.
+    Checkpoint(SessionId),
+    EvictCall(SessionId),
+    EarlyEviction(SessionId),
     Deletion(SessionId),
 }
 
@@ -48,6 +55,13 @@ impl ExpiryEvent {
     pub(super) fn from_command(command: &Command) -> Option<Self> {
         match command {
             Command::Session(SessionCommand::Resume(id, ..)) => Some(Self::Resume(id.clone())),
+            Command::Session(SessionCommand::Checkpoint(id, _)) => {
+                Some(Self::Checkpoint(id.clone()))
+            }
+            Command::Session(SessionCommand::Evict(id, _)) => Some(Self::EvictCall(id.clone())),
+            Command::Placement(PlacementCommand::EvictEarly { session, .. }) => {
+                Some(Self::EarlyEviction(session.clone()))
+            }
             Command::Session(SessionCommand::Expire(it)) => {
                 Some(Self::Deletion(it.session.clone()))
             }
@@ -112,6 +126,8 @@ impl ExpiryTruth {
         {
             session.retention_start = now;
         }
+        session.is_evicted_early &= !is_policy_replaced
+            && matches!(record.state(), SessionState::Evicting | SessionState::Idle);
         // A new policy applies to a VM that has returned with its host.
         session.is_timeout_cancelled &= !is_policy_replaced || record.host().is_none();
     }
@@ -129,13 +145,31 @@ impl Monitor {
         let now = self.world.now();
         if previous_state.recovery_phase().is_some() {
             expiry.recovery_time = now;
+            // The recovered state may precede the eviction.
+            expiry.sessions.values_mut().for_each(|session| session.is_evicted_early = false);
         }
+        let has_expiry = |id: &SessionId| {
+            committed.has_version6_rules()
+                && committed
+                    .get_session(id)
+                    .is_some_and(|it| it.expiry_policy() != Default::default())
+        };
         match event {
             Some(ExpiryEvent::Resume(id)) if changed_ids.contains(&id) => {
                 if let Some(session) = expiry.sessions.get_mut(&id) {
                     (session.use_time, session.resume_time) = (now, now);
                     session.is_timeout_cancelled = false;
                 }
+            }
+            Some(ExpiryEvent::Checkpoint(id)) if has_expiry(&id) => {
+                let session = expiry.sessions.entry(id).or_default();
+                (session.use_time, session.retention_start) = (now, now);
+            }
+            Some(ExpiryEvent::EvictCall(id)) if has_expiry(&id) => {
+                expiry.sessions.entry(id).or_default().is_evicted_early = false;
+            }
+            Some(ExpiryEvent::EarlyEviction(id)) if has_expiry(&id) => {
+                expiry.sessions.entry(id).or_default().is_evicted_early = true;
             }
             Some(ExpiryEvent::Deletion(id)) => {
                 let record = previous_state.get_session(&id).expect("the command was accepted");
@@ -176,14 +210,16 @@ impl Monitor {
             elapsed.saturating_add(clock_error)
         };
         let idle_time = get_elapsed_time(session.retention_start.max(truth.recovery_time));
-        if policy.retention.is_some_and(|retention| retention <= idle_time) {
+        let timeout = record.idle_timeout().unwrap_or(self.idle_timeout);
+        let retention_delay = if session.is_evicted_early { timeout } else { Duration::ZERO };
+        if policy.retention.is_some_and(|retention| retention_delay + retention <= idle_time) {
             return Ok(());
         }
         require!(
             policy.deletes_on_timeout,
             P2,
             "expired_before_retention",
-            "the session expired under {policy:?}, but was idle for {idle_time:?}"
+            "the session expired under {policy:?} after a timeout of {retention_delay:?}, but was idle for {idle_time:?}"
         );
         require!(
             !session.is_timeout_cancelled,
@@ -202,7 +238,6 @@ impl Monitor {
             record.idle_timeout_version(),
             confirmed_version
         );
-        let timeout = record.idle_timeout().unwrap_or(self.idle_timeout);
         let unused_time = get_elapsed_time(session.use_time);
         require!(
             unused_time >= timeout,

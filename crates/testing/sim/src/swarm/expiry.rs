@@ -138,16 +138,19 @@ impl Plan {
         // The host counts a timeout, and after any doubt a leader does.
         let period = Duration::from_secs(2 * MAX_PERIOD_SECONDS).div_f64(min_rate);
         let bound = self.compute_settling_bound();
-        let check = || {
-            list_live_ids(cluster).into_iter().try_for_each(|id| {
-                check_expired(cluster, &id).map_err(|finding| (Some(id), finding))
-            })
+        let check = |includes_delayed: bool| {
+            let ids = list_live_ids(cluster).into_iter();
+            ids.filter(|id| includes_delayed || !has_delayed_retention(cluster, id)).try_for_each(
+                |id| check_expired(cluster, &id).map_err(|finding| (Some(id), finding)),
+            )
         };
         // A wrong clock can delay a deletion without limit, and so does an upgrade that cannot end.
         if cluster.read_committed_state(|state| state.has_version6_rules())
             && !cluster.monitor().state.lock().expiry.has_stepped_clock()
         {
-            cluster.require_by(cluster.world().now() + period + bound, check).await;
+            let deadline = cluster.world().now() + period + bound;
+            cluster.require_by(deadline, || check(false)).await;
+            cluster.require_by(deadline + period / 2, || check(true)).await;
         }
         let client = cluster.create_client(cluster.client_runtime());
         let delete = async |id: SessionId| {
@@ -172,6 +175,12 @@ fn list_live_ids(cluster: &Cluster) -> Vec<SessionId> {
         });
         sessions.map(|session| session.id().clone()).collect()
     })
+}
+
+/// Returns whether the retention of session `id` follows a timeout that a leader may count again.
+fn has_delayed_retention(cluster: &Cluster, id: &SessionId) -> bool {
+    let session = cluster.read_committed_state(|state| state.get_session(id));
+    session.is_some_and(|session| session.has_running_timeout() && !session.has_deleting_timeout())
 }
 
 fn check_expired(cluster: &Cluster, id: &SessionId) -> Result<(), crate::monitor::Finding> {

@@ -62,6 +62,19 @@ impl Script {
         id
     }
 
+    /// Drops the requests to the latest host of session `id`, and returns that host.
+    fn block_host_url(&self, id: &SessionId) -> Node {
+        let cluster = &self.cluster;
+        let host = cluster.read_committed_state(|it| it.get_session(id)?.get_last_host().cloned());
+        let node = Node::Host(if host == Some(cluster.get_host_id(1)) { 1 } else { 2 });
+        let name = cluster.get_machine(node).name().to_owned();
+        cluster.world().network().set_filter(move |message| {
+            let is_request = message.destination.name() == name && !message.is_response;
+            is_request.then_some(MessageAction::Drop)
+        });
+        node
+    }
+
     fn is_dead(&self, id: &SessionId) -> bool {
         self.cluster.read_committed_state(|state| state.get_session(id).unwrap().state())
             == SessionState::Dead
@@ -191,19 +204,37 @@ fn outage_of_all_hosts_or_of_the_store_ends_no_retention() {
 
 #[test]
 fn unreachable_host_url_does_not_count_toward_a_timeout() {
-    for duration in [PERIOD * 7 / 10, 3 * PERIOD] {
-        run_script(&create_long_lease_config(), &["Expire("], async |script| {
-            let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
-            let name = script.cluster.get_machine(FIRST_HOST).name().to_owned();
-            script.cluster.world().network().set_filter(move |message| {
-                let is_request = message.destination.name() == name && !message.is_response;
-                is_request.then_some(MessageAction::Drop)
-            });
+    for (duration, expiry) in [PERIOD * 7 / 10, 3 * PERIOD]
+        .into_iter()
+        .flat_map(|duration| [(duration, DELETE_ON_TIMEOUT), (duration, RETENTION)])
+    {
+        // A second host answers, so that the cluster has no outage.
+        let host_count = if expiry == RETENTION { 2 } else { 1 };
+        let config = ClusterConfig { host_count, ..create_long_lease_config() };
+        run_script(&config, &["Expire("], async |script| {
+            let id = script.create_expiring_session("e", expiry).await;
+            script.block_host_url(&id);
             script.sleep(duration).await;
             script.clear_filter();
             script.check_later_expiry(&id, PERIOD * 9 / 10).await;
         });
     }
+}
+
+#[test]
+fn interruption_of_a_host_url_lasts_while_that_host_is_silent() {
+    let config = ClusterConfig { host_count: 2, ..create_long_lease_config() };
+    run_script(&config, &["Expire("], async |script| {
+        let (cluster, id) =
+            (&script.cluster, script.create_expiring_session("e", DELETE_ON_TIMEOUT).await);
+        let host = script.block_host_url(&id);
+        script.sleep(PERIOD * 15 / 10).await;
+        cluster.set_paused(host, true, false);
+        script.sleep(3 * PERIOD).await;
+        cluster.set_paused(host, false, false);
+        script.clear_filter();
+        script.check_later_expiry(&id, PERIOD * 9 / 10).await;
+    });
 }
 
 #[test]
@@ -283,4 +314,68 @@ fn only_an_unarchived_change_of_a_timeout_waits_for_the_store() {
         cluster.list_replicas().for_each(|node| script.set_store_blocked(node, false));
         script.client.delete_session(&id, None).await.unwrap();
     });
+}
+
+#[test]
+fn election_forgets_no_interruption_of_a_host_url() {
+    run_script(&create_long_lease_config(), &["Expire("], async |script| {
+        let (cluster, timeout) = (&script.cluster, 3 * PERIOD);
+        let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+        script.client.set_idle_timeout(&id, Some(timeout.as_secs())).await.unwrap();
+        script.block_host_url(&id);
+        script.sleep(PERIOD).await;
+        script.clear_filter();
+        let outage_end = cluster.world().now();
+        // No replica keeps its memory.
+        for node in cluster.list_replicas() {
+            script.sleep(PERIOD * 3 / 10).await;
+            cluster.shut_down_replica(node, PERIOD).await;
+            cluster.start_node(node);
+            cluster.wait_until_ready(outage_end + timeout).await;
+        }
+        script.check_later_expiry(&id, outage_end + timeout - cluster.world().now()).await;
+    });
+}
+
+#[test]
+fn timeout_starts_when_its_slow_update_returns() {
+    for delay in [PERIOD * 8 / 10, PERIOD * 15 / 10] {
+        run_script(&create_long_lease_config(), &["Expire("], async |script| {
+            let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+            let timeout = PERIOD + Duration::from_secs(1);
+            let config = script.cluster.create_client_config();
+            // A repeat of the call would restart the timeout.
+            let config =
+                ClientConfig { attempt_timeout: 2 * PERIOD, timeout: 2 * PERIOD, ..config };
+            let config =
+                ClientConfig { coordinator_urls: config.coordinator_urls[..1].to_vec(), ..config };
+            let client = Client::new(script.cluster.client_runtime(), config).unwrap();
+            let end_outage = async {
+                script.sleep(delay).await;
+                script.cluster.store().set_available(true);
+            };
+            script.cluster.store().set_available(false);
+            let update = async {
+                client.set_idle_timeout(&id, Some(timeout.as_secs())).await.unwrap();
+                script.check_later_expiry(&id, timeout).await;
+            };
+            futures::join!(update, end_outage);
+        });
+    }
+}
+
+#[test]
+fn forks_keep_their_parent_from_expiring() {
+    for expiry in [RETENTION, DELETE_ON_TIMEOUT] {
+        run_script(&create_config(), &["Fork(", "Expire("], async |script| {
+            let id = script.create_expiring_session("e", expiry).await;
+            for index in 0..4 {
+                script.sleep(PERIOD * 6 / 10).await;
+                let ids = vec![format!("child-{index}").parse().unwrap()];
+                let request = ForkSession { ids, idle: true, ..Default::default() };
+                script.client.fork_session(&id, &request).await.unwrap();
+            }
+            script.check_later_expiry(&id, PERIOD * 9 / 10).await;
+        });
+    }
 }

@@ -4,7 +4,7 @@
 //! the cluster, and [`host_urls`] that of the session's host.
 
 pub(crate) mod availability;
-mod host_urls;
+pub(crate) mod host_urls;
 mod legacy_marks;
 mod postponement;
 
@@ -15,10 +15,10 @@ use sandplane_encoding::Numbered;
 use sandplane_lifecycle::{ClusterState, ExpiryClock, Instant, SessionCommand};
 use sandplane_protocol::rpc::Rpc;
 
-use self::host_urls::HostUrls;
 pub(crate) use self::legacy_marks::outlast_legacy_timeout;
 pub(crate) use self::postponement::{
-    FailedRequests, postpone_expiry, postpone_expiry_during, record_failed_request,
+    FailedRequests, postpone_expiry, postpone_expiry_after, postpone_expiry_during,
+    record_failed_request,
 };
 use crate::gate::RecoveryGate;
 use crate::log_comparison::ComparisonStage;
@@ -79,15 +79,15 @@ impl ClockSteps {
 }
 
 pub(crate) async fn expire_sessions(node: &Node) {
-    let urls = HostUrls::default();
     futures::join!(
-        propose_expiries(node, &urls),
-        urls.watch_hosts(node),
+        propose_expiries(node),
+        node.host_urls.watch_hosts(node),
+        node.host_urls.announce_interruptions(node),
         postponement::postpone_failed_requests(node)
     );
 }
 
-async fn propose_expiries(node: &Node, urls: &HostUrls) {
+async fn propose_expiries(node: &Node) {
     let (mut has_backlog, mut steps) = (false, ClockSteps::default());
     loop {
         if !std::mem::take(&mut has_backlog) {
@@ -122,9 +122,10 @@ async fn propose_expiries(node: &Node, urls: &HostUrls) {
         };
         let is_steady = node.availability.is_steady(node.runtime.now());
         let commands = (state.list_expiry_commands(clock))
-            .filter(|command| is_steady || !matches!(command, SessionCommand::Expire(_)));
+            .filter(|command| is_steady || !matches!(command, SessionCommand::Expire(_)))
+            .filter(|command| !node.host_urls.is_deletion_delayed(node, &state, command));
         let commands = commands.take(MAX_ROUND_COMMAND_COUNT).collect();
-        let commands = urls.confirm_deletions(node, &state, commands).await;
+        let commands = node.host_urls.confirm_deletions(node, &state, commands).await;
         let proposals = Vec::from_iter(commands.into_iter().map(|command| node.propose(command)));
         drop(state);
         let results = stream::iter(proposals).buffer_unordered(MAX_ROUND_COMMAND_COUNT);

@@ -14,8 +14,6 @@ use crate::{
 };
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
-/// After an outage, a longer retention ends no sooner than this. A whole one might never end.
-const MAX_RETENTION_GRACE_PERIOD: Duration = Duration::from_secs(600);
 
 /// When a session is deleted without a further request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
@@ -39,9 +37,10 @@ pub(crate) struct SessionExpiry {
     /// `deletes_on_timeout`.
     #[tag(3)]
     pub(super) legacy_timeout_epoch: Option<Epoch>,
-    /// When a leader first found it idle at this epoch, in milliseconds since 1970.
+    /// When a leader first found it idle at this epoch, or else the end of the timeout that this leader started,
+    /// in milliseconds since 1970.
     #[tag(4)]
-    retention_start: Option<(Epoch, i64)>,
+    pub(super) retention_start: Option<(Epoch, i64)>,
     #[tag(5)]
     pub(super) timeout_stage: TimeoutStage,
     /// From rules version 6 on, the latest entry that has restarted the timeout or the retention.
@@ -91,12 +90,20 @@ pub struct ExpiryObservation {
     /// The latest entry that has restarted its timeout or retention.
     #[tag(5)]
     pub restart_index: LogIndex,
-    /// The idle timeout that [`SessionCommand::StartRetention`] starts too, if any.
+    /// The idle timeout that [`SessionCommand::StartRetention`] starts, and after which the retention starts, if any.
     #[tag(6)]
     pub idle_timeout: Option<Duration>,
 }
 
 impl ExpiryPolicy {
+    /// After an outage, a longer retention ends no sooner than this. A whole one might never end.
+    pub const MAX_GRACE_PERIOD: Duration = Duration::from_secs(600);
+
+    /// Returns the time after an outage in which its retention does not end.
+    pub fn get_grace_period(&self) -> Duration {
+        self.retention.unwrap_or_default().min(Self::MAX_GRACE_PERIOD)
+    }
+
     /// Fails if the retention is out of range.
     pub fn validate(&self) -> Result<(), Refusal> {
         match self.retention.filter(|retention| !(MIN_RETENTION..=MAX_TIMEOUT).contains(retention))
@@ -138,10 +145,14 @@ impl Session {
         self.can_expire() && (self.has_legacy_timeout() || self.has_deleting_timeout())
     }
 
-    /// Returns whether a failed request for it must restart its timeout or retention.
+    /// Returns whether a slow or failed request for it must restart its timeout or retention.
     pub fn is_expiry_postponable(&self) -> bool {
-        self.get_expiry_time().is_some()
-            || (self.has_deleting_timeout() && self.activated.is_some())
+        self.has_scheduled_deletion() || (self.has_deleting_timeout() && self.activated.is_some())
+    }
+
+    /// Returns whether it is idle, and its timeout has elapsed or a leader counts its timeout or retention.
+    pub fn has_scheduled_deletion(&self) -> bool {
+        self.get_deletion_time().is_some()
     }
 
     fn has_legacy_timeout(&self) -> bool {
@@ -166,7 +177,7 @@ impl Session {
 
     fn get_timeout_end(&self) -> Option<i64> {
         let TimeoutStage::Counting(end) = self.get_timeout_stage() else { return None };
-        self.can_expire().then_some(end)
+        (self.can_expire() && self.has_deleting_timeout()).then_some(end)
     }
 
     /// Returns the earlier end of its retention and of a timeout that a leader counts.
@@ -212,7 +223,7 @@ impl Session {
         if self.awaits_expiry_start() {
             return Some(SessionCommand::StartRetention(ExpiryObservation {
                 unix_millis: clock.latest_unix_millis,
-                idle_timeout: self.has_deleting_timeout().then_some(timeout),
+                idle_timeout: self.has_running_timeout().then_some(timeout),
                 ..observation
             }));
         }
@@ -222,10 +233,12 @@ impl Session {
                 && (clock.available_duration >= min_available_duration
                     || is_bug_planted("r42_outage_counts_as_idle"))
         };
-        let retention = self.expiry_policy().retention.unwrap_or_default();
-        let is_due = self.has_elapsed_timeout()
-            || (has_ended(self.get_timeout_end(), timeout) && clock.steady_duration >= timeout)
-            || has_ended(self.get_retention_end(), retention.min(MAX_RETENTION_GRACE_PERIOD));
+        let is_due = if self.has_deleting_timeout() {
+            self.has_elapsed_timeout()
+                || (has_ended(self.get_timeout_end(), timeout) && clock.steady_duration >= timeout)
+        } else {
+            has_ended(self.get_retention_end(), self.expiry_policy().get_grace_period())
+        };
         is_due.then_some(SessionCommand::Expire(observation))
     }
 
@@ -287,7 +300,10 @@ impl Transaction<'_> {
                 let expiry = &mut session.extension_mut().expiry;
                 (expiry.policy, expiry.generation) = (policy, current.next());
                 if !policy.deletes_on_timeout {
-                    (expiry.legacy_timeout_epoch, expiry.timeout_stage) = (None, TimeoutStage::Off);
+                    expiry.legacy_timeout_epoch = None;
+                }
+                if !expiry.has_policy() {
+                    expiry.timeout_stage = TimeoutStage::Off;
                 }
                 transaction.arm_timeout(session);
                 transaction.restart_expiry(session);
@@ -329,15 +345,16 @@ impl Transaction<'_> {
         }
         let ExpiryObservation { session: id, epoch, unix_millis, idle_timeout, .. } = observation;
         self.update_session(&id, |_, session| {
-            if session.get_retention_end().is_none() {
-                session.extension_mut().expiry.retention_start = Some((epoch, unix_millis));
-            }
+            let mut start = unix_millis;
             if let (TimeoutStage::Armed, Some(timeout)) =
                 (session.get_timeout_stage(), idle_timeout)
             {
                 record_coverage("idle_session_timeout_started");
-                session
-                    .set_timeout_stage(TimeoutStage::Counting(add_duration(unix_millis, timeout)));
+                start = add_duration(unix_millis, timeout);
+                session.set_timeout_stage(TimeoutStage::Counting(start));
+            }
+            if session.get_retention_end().is_none() {
+                session.extension_mut().expiry.retention_start = Some((epoch, start));
             }
             Ok(())
         })

@@ -3,6 +3,7 @@
 //!
 //! The host counts that time while the session has a VM. If the VM is evicted for another cause, or anything
 //! happens between the host's idle report and the final snapshot, a leader counts the whole timeout again.
+//! A retention starts only after that, so a drain or capacity pressure does not shorten a session's life.
 
 use sandplane_encoding::Numbered;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -11,10 +12,11 @@ use super::Eviction;
 use crate::cluster::transaction::Transaction;
 use crate::{Host, HostHealth, HostId, Session, SessionState};
 
-/// The progress of a timeout that deletes. It is `Off` before rules version 6.
+/// The progress of the timeout of a session with an expiry. It is `Off` before rules version 6.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Numbered)]
 pub(super) enum TimeoutStage {
-    /// The policy has no such timeout, or an evict call has cancelled it until the next resume.
+    /// There is no expiry. Or, until the next resume, an evict call has cancelled the timeout, or it has ended
+    /// without a delete.
     #[default]
     #[tag(0)]
     Off,
@@ -43,9 +45,14 @@ impl Session {
         }
     }
 
+    /// Returns whether its idle timeout ends in a delete or starts its retention, unless it is used.
+    pub fn has_running_timeout(&self) -> bool {
+        self.get_timeout_stage() != TimeoutStage::Off
+    }
+
     /// Returns whether its idle timeout ends in a delete, unless it is used.
     pub fn has_deleting_timeout(&self) -> bool {
-        self.get_timeout_stage() != TimeoutStage::Off
+        self.has_running_timeout() && self.expiry_policy().deletes_on_timeout
     }
 
     /// Returns whether its timeout or capacity pressure is evicting it.
@@ -87,7 +94,12 @@ impl Transaction<'_> {
             || (is_bug_planted("r42_early_eviction_is_timeout") && session.has_deleting_timeout());
         session.retire_activated_vm();
         if is_idle && is_reported && has_host_accepted {
-            session.set_timeout_stage(TimeoutStage::Elapsed);
+            let is_deleting = session.has_deleting_timeout();
+            session.set_timeout_stage(if is_deleting {
+                TimeoutStage::Elapsed
+            } else {
+                TimeoutStage::Off
+            });
         }
         if is_idle && session.expiry_policy().deletes_on_timeout && !self.state.has_version6_rules()
         {
@@ -97,10 +109,28 @@ impl Transaction<'_> {
 
     /// Voids the evidence of a timeout, and a leader's observations of `session`. A host continues its count.
     pub(super) fn restart_timeout(&self, session: &mut Session) {
-        if session.has_deleting_timeout() {
+        if session.has_running_timeout() {
             session.set_timeout_stage(TimeoutStage::Armed);
-            session.extension_mut().expiry.restart_index = self.index();
+            let expiry = &mut session.extension_mut().expiry;
+            (expiry.restart_index, expiry.retention_start) = (self.index(), None);
         }
+    }
+
+    /// Restarts the timeout and the retention of `session` for a call that uses it without a resume.
+    pub(super) fn record_use(&self, session: &mut Session) {
+        if !self.state.has_version6_rules() || !session.extension().expiry.has_policy() {
+            return;
+        }
+        if session.has_deleting_timeout() {
+            self.restart_vm_timeout(session);
+        }
+        self.restart_expiry(session);
+    }
+
+    /// Ends the timeout of `session` until its next resume. A retention that would have followed it starts now.
+    pub(super) fn cancel_timeout(&self, session: &mut Session) {
+        self.restart_timeout(session);
+        session.set_timeout_stage(TimeoutStage::Off);
     }
 
     /// Like [`Self::restart_timeout`], and restarts the host's count too.
@@ -141,8 +171,8 @@ impl Transaction<'_> {
     /// Applies the policy to a VM that no evict call is ending.
     pub(super) fn arm_timeout(&self, session: &mut Session) {
         if self.state.has_version6_rules()
-            && !session.has_deleting_timeout()
-            && session.expiry_policy().deletes_on_timeout
+            && !session.has_running_timeout()
+            && session.extension().expiry.has_policy()
             && session.activated.as_ref().is_some_and(|vm| vm.eviction < Some(Eviction::Forced))
         {
             session.set_timeout_stage(TimeoutStage::Armed);

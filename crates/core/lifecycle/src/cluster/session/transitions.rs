@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use sandplane_testpoint::is_bug_planted;
 
-use super::timeout::TimeoutStage;
 use super::{Contact, Eviction};
 use crate::cluster::catalog::snapshots::derive_spec;
 use crate::cluster::transaction::Transaction;
@@ -96,12 +95,12 @@ impl Transaction<'_> {
         epoch: Epoch,
         cancels_timeout: bool,
     ) -> Result<(), Refusal> {
-        self.update_session(id, |_, session| {
+        self.update_session(id, |transaction, session| {
             if has_leased_vm(session, epoch)? {
                 session.start_eviction(Eviction::Forced);
             }
             if cancels_timeout && !is_bug_planted("r42_evict_keeps_timeout") {
-                session.set_timeout_stage(TimeoutStage::Off);
+                transaction.cancel_timeout(session);
             }
             Ok(())
         })
@@ -120,7 +119,7 @@ impl Transaction<'_> {
                 Arc::make_mut(saved).covered_index = transaction.index();
             }
             // A fork or a named snapshot may follow.
-            transaction.restart_timeout(session);
+            transaction.record_use(session);
             Ok(())
         })
     }
@@ -155,7 +154,7 @@ impl Transaction<'_> {
                 vm.resume_index = transaction.index();
             }
             if !is_bug_planted("r42_timeout_survives_change") {
-                transaction.restart_timeout(session);
+                transaction.record_use(session);
             }
             Ok(())
         })

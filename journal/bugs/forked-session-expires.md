@@ -1,0 +1,13 @@
+# A session expired between two of its forks
+
+Found by a model that compared each kind of use with each step of an expiry.
+
+**How it showed.** Two sessions were forked every 2.5 s. Both were deleted, one by a timeout and one by a retention of 6 s (R42).
+
+**Cause.** A checkpoint, with which each fork and named snapshot begins, voided the evidence of an elapsed timeout. It restarted neither the host's count nor a retention, unless the call happened to take over 250 ms. An update of the timeout did not restart a retention.
+
+**Fix.** `record_use` restarts all three, for both commands.
+
+**Cost.** A client that only takes checkpoints keeps its session.
+
+**Tests.** `forks_keep_their_parent_from_expiring`; the case `lifecycle/forked_session_expires`. The monitor of `swarm` now counts a checkpoint as a use.
