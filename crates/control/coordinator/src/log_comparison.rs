@@ -1,11 +1,12 @@
-//! Holding commands back until the log is known to have lost none in a joint restart of the replicas.
+//! Holding commands and reads back until the log is known to have lost none in a joint restart of the replicas.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sandplane_consensus::Watched;
 use sandplane_lifecycle::{
-    Command, HostCommand, LeaseState, SessionCommand, SessionState, VmEvent,
+    Command, HostCommand, Instant, LeaseState, SessionCommand, SessionState, VmEvent,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_testpoint::is_bug_planted;
@@ -17,6 +18,8 @@ use crate::handle::ClusterHandle;
 
 /// A host repeats its request, so a longer wait would only collect duplicates.
 const HOST_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Keeps the state readable beside a silent host, however long `suspect_timeout` is.
+const MAX_READ_DELAY: Duration = Duration::from_secs(10);
 
 /// With what the log must be compared next, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +38,8 @@ pub(crate) struct LogComparison {
     /// The replica's count of joint restarts, and the stage after the latest.
     stage: Watched<(u64, ComparisonStage)>,
     has_finished: AtomicBool,
+    /// A count of joint restarts, and the time until which reads wait after the latest.
+    read_deadline: Mutex<Option<(u64, Instant)>>,
 }
 
 impl LogComparison {
@@ -45,6 +50,14 @@ impl LogComparison {
             *current = (restart_count, stage).max(*current);
             is_later
         });
+    }
+
+    /// Returns how long a read may still wait. The first one after a joint restart sets the deadline.
+    fn get_read_delay(&self, restart_count: u64, now: Instant) -> Duration {
+        let mut read_deadline = self.read_deadline.lock();
+        read_deadline.take_if(|(count, _)| *count < restart_count);
+        let (_, deadline) = *read_deadline.get_or_insert((restart_count, now + MAX_READ_DELAY));
+        deadline - now
     }
 
     /// Returns whether any comparison has finished since the replica's start.
@@ -107,6 +120,22 @@ impl ClusterHandle {
                  against {source_name} yet"
             ))
         })
+    }
+
+    /// Returns once no live host knows a command that the log lacks, or [`MAX_READ_DELAY`] has passed.
+    pub(crate) async fn wait_for_host_comparison(&self) -> Result<(), ApiError> {
+        if self.get_comparison_stage() > ComparisonStage::Hosts
+            || is_bug_planted("r14_resume_precedes_log_check")
+        {
+            return Ok(());
+        }
+        // Time without a quorum must not count: no host is asked meanwhile.
+        self.replica.read_barrier().await?;
+        let restart_count = self.replica.get_joint_recovery_count();
+        let delay = self.log_comparison.get_read_delay(restart_count, self.runtime.now());
+        let wait = self.wait_for_comparison_stage(ComparisonStage::Archive);
+        self.runtime.timeout(delay, wait).await.ok();
+        Ok(())
     }
 
     fn get_required_stage(&self, command: &Command) -> ComparisonStage {

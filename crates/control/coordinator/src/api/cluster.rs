@@ -17,6 +17,7 @@ use sandplane_runtime::Response;
 use super::commit;
 use super::conversions::to_api_error;
 use super::scope::{get_tenant, qualify_name, to_visible_name};
+use crate::controllers::recovery::read_recovered_state;
 use crate::controllers::recovery::store_binding::has_unchecked_address;
 use crate::controllers::recovery::store_witnesses::check_replica_store;
 use crate::controllers::recovery::wait_for_engine;
@@ -38,7 +39,7 @@ const MAX_TAGS_PER_REQUEST: usize = 2000;
 pub(super) async fn list_templates(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<api::TemplateList>, ApiError> {
-    node.read_linearizable(to_template_list).await.map(Json)
+    Ok(Json(to_template_list(&read_recovered_state(&node).await?)))
 }
 
 fn to_template_list(state: &ClusterState) -> api::TemplateList {

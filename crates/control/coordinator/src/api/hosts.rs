@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use http::{HeaderMap, StatusCode};
-use sandplane_lifecycle::{Command, HostCommand, HostId};
+use sandplane_lifecycle::{Command, HostCommand, HostId, RecoveryPhase, Refusal};
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::resume_fence::parse_request_id;
 use sandplane_protocol::{ApiError, api};
@@ -25,6 +25,10 @@ pub(super) async fn list_hosts(
     State(node): State<Arc<Node>>,
 ) -> Result<Json<api::HostList>, ApiError> {
     let state = node.read_linearizable(Clone::clone).await?;
+    // In later phases the operator needs the list, to see which hosts the recovery waits for.
+    if matches!(state.recovery_phase(), Some(RecoveryPhase::Loading)) {
+        return Err(to_api_error(Refusal::Recovering));
+    }
     Ok(Json(api::HostList { hosts: state.list_fleet_hosts().map(to_api_host).collect() }))
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sandplane_client::Client;
 use sandplane_lifecycle::{ClusterState, DeadReason, LeaseState, SessionState};
+use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, ResumeSession};
 use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{DiskImage, MessageAction, ObjectDamage};
@@ -216,6 +217,45 @@ fn resume_waits_for_the_answer_of_a_host_with_unsaved_writes() {
     };
     assert_result(None, read_value, 2);
     assert_result(UNCHECKED_RESUME, read_value, 1);
+}
+
+#[test]
+fn read_waits_for_the_answer_of_a_host_that_knows_a_lost_session() {
+    let read_session = async |script: &Script| {
+        let images = copy_replica_disks(script);
+        script.create_session().await;
+        let set_paused = |is_paused| {
+            for number in [1, 2] {
+                script.cluster.set_paused(Node::Host(number), is_paused, false);
+            }
+        };
+        set_paused(true);
+        script.set_get_latency(Duration::from_secs(1));
+        restart_replicas(script, images).await;
+        let continue_hosts = async {
+            script.cluster.world().sleep(Duration::from_secs(3)).await;
+            script.set_get_latency(Duration::ZERO);
+            set_paused(false);
+        };
+        let (result, ()) = futures::join!(script.client.get_session(&script.id), continue_hosts);
+        result.map(drop).map_err(|error| error.code())
+    };
+    assert_result(None, read_session, Ok(()));
+    assert_result(UNCHECKED_RESUME, read_session, Err(Some(ErrorCode::NotFound)));
+}
+
+#[test]
+fn lists_wait_for_the_state_that_a_recovery_loads() {
+    let count_items = async |script: &Script| {
+        let backup = script.client.export_backup().await.unwrap();
+        script.register_template().await;
+        script.set_get_latency(Duration::from_millis(500));
+        script.cluster.restore_backup(backup);
+        let (templates, hosts) =
+            futures::join!(script.client.list_templates(), script.client.list_hosts());
+        (templates.unwrap().len(), hosts.unwrap().len())
+    };
+    assert_result(None, count_items, (1, 2));
 }
 
 #[test]

@@ -88,6 +88,7 @@ pub(crate) fn mark_backup_for_recovery(bytes: Bytes) -> Result<Bytes, FormatErro
 
 /// Returns a linearizable state whose sessions clients may see.
 pub(crate) async fn read_recovered_state(node: &Node) -> Result<ClusterState, ApiError> {
+    node.wait_for_host_comparison().await?;
     let state = node.read_linearizable(Clone::clone).await?;
     match state.recovery_phase() {
         None => Ok(state),
