@@ -87,13 +87,25 @@ Records were copied off the machines during the step of 280. All 1,446,368 wide 
 
 ## What remains
 
-1. **Run the present code on separate machines:** the hard cases first, and then the deep run.
+1. Repeat the wide run without the removed policy. The [other two](#the-code-without-that-cache-policy-on-16-hosts) have run.
 2. An evicting VM holds its slot through its read-back, so a shortage of slots feeds itself. That caused the collapses of the deep run and the hard cases, also on 0cb8704b.
 3. Without the removed policy, a cache of the live bytes will probably miss about as often as 0cb8704b's.
 4. Trace why returns move at 1,120 a second.
 5. A cached return's [own steps](cached-return-steps.md) did not get shorter.
 
 The hard cases and the deep run used about 205 core-hours, and the wide run 175.
+
+## The code without that cache policy, on 16 hosts
+
+e7ce248b ran the hard cases and the deep run once, on other machines than 0cb8704b. Only this summary was kept, and not the runs' records.
+
+| p50 / p99 | 0cb8704b | e7ce248b |
+|---|---|---|
+| An idle wave and a roll | 220 / 1,314 ms | 214 / 1,419 ms, with 40% more uploads |
+| The roll with full-size sandboxes | 3.5 / 19 s | **11.8 / 29 s** |
+| 16 times the load, p99 | 3.3 s | **3.8 s** |
+
+Most other hard cases were better than the release's. None of 200,000 digests under faults showed a lost saved write or a wrong answer.
 
 ## The code without that cache policy, on one machine
 
