@@ -23,6 +23,7 @@ mod peers;
 mod resume_times;
 mod state_machine;
 mod tombstones;
+mod unreported;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -249,5 +250,6 @@ async fn run_store_tasks(node: Arc<Node>, store: Arc<dyn ObjectStore>) {
         collection::run_collector(&node, &engine),
         controllers::waits::run_wait_controller(&node),
         tombstones::look_up_reported_sessions(&node),
+        unreported::examine_ended_leases(&node),
     );
 }

@@ -50,7 +50,12 @@ impl HostLease {
 
     /// Returns the time since which the agent has run, and has reached a quorum of coordinators.
     pub(crate) fn get_contact_start(&self, now: Instant) -> Instant {
-        if now < self.contact_deadline { self.contact_start } else { now }
+        if self.has_contact(now) { self.contact_start } else { now }
+    }
+
+    /// Returns whether a grant has arrived within two heartbeat intervals.
+    pub(crate) fn has_contact(&self, now: Instant) -> bool {
+        now < self.contact_deadline
     }
 
     /// Returns the time before which an interruption that is too short to be a gap lets no timeout delete.

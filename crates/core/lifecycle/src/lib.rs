@@ -53,7 +53,7 @@ pub use cluster::{
     RecoveryPhase, RecoveryStep, Refusal, Registration, ReplayStep, ResumeFence, ResumeOptions,
     ResumePlan, ResumeStage, Retention, RulesVersion, SavePoint, SavedSnapshot, SearchResult,
     Session, SessionCommand, SessionEvent, SessionSpec, Source, StartFailure, StoreCommand,
-    StoreId, Template, TemplateDamage, VmInventory,
+    StoreId, Template, TemplateDamage, UnreportedLookup, UnreportedSnapshot, VmInventory,
 };
 pub use counters::{Attempt, Epoch, Generation, Incarnation, LeasePeriod, LogIndex, Term, VmId};
 pub use event::{
@@ -86,6 +86,6 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UnsavedAges, UploadPlan,
-    UploadPriority, VmEvidence, VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UnreportedPlan, UnsavedAges,
+    UploadPlan, UploadPriority, VmEvidence, VmMachine,
 };

@@ -31,7 +31,19 @@ impl SnapshotId {
         Self { vm, incarnation: Incarnation(0), sequence: u64::MAX - u64::from(round_number) }
     }
 
-    /// Returns whether it is a result of [`Self::for_migration_round`].
+    /// Returns the id under which the VM captures this snapshot if it is unreported. Like a round, that capture
+    /// keeps the baselines of the reported ones.
+    pub fn to_unreported_capture(self) -> Self {
+        Self { sequence: u64::MAX - self.sequence, ..self }
+    }
+
+    /// Returns the id under which this capture is stored, unless it is a migration's round.
+    pub fn to_stored_id(self) -> Self {
+        let is_unreported = self.is_migration_round() && self.incarnation != Incarnation(0);
+        if is_unreported { self.to_unreported_capture() } else { self }
+    }
+
+    /// Returns whether it is a result of [`Self::for_migration_round`] or [`Self::to_unreported_capture`].
     pub fn is_migration_round(self) -> bool {
         self.sequence >= u64::MAX - u64::from(u32::MAX)
     }

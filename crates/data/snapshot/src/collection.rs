@@ -10,7 +10,7 @@ use crate::{DeleteError, RestoreError, SnapshotEngine, StallError};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
-/// A pack or manifest of a session.
+/// A pack, a manifest or the hint of an unreported snapshot of a session.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredObject {
     /// The object's key.
@@ -20,7 +20,7 @@ pub struct StoredObject {
 }
 
 impl SnapshotEngine {
-    /// Lists the packs and manifests of `session`, in key order. Other objects are omitted.
+    /// Lists the packs, manifests and hints of `session`, in key order. Other objects are omitted.
     pub async fn list_session_objects(
         &self,
         session: &SessionId,
@@ -29,7 +29,7 @@ impl SnapshotEngine {
         let prefix = keys.format_session_prefix(session);
         let lengths = Operation::new(&self.shared).list_objects(&prefix).await?;
         let parse_key = |key: String| {
-            let writer = keys.parse_session_key(&key)?.writer;
+            let writer = keys.parse_session_writer(&key)?;
             Some(StoredObject { key, writer })
         };
         Ok(lengths.into_keys().filter_map(parse_key).collect())
@@ -54,7 +54,9 @@ impl SnapshotEngine {
 
     /// Deletes objects that [`Self::list_session_objects`] returned. Missing ones are ignored.
     pub async fn delete_objects(&self, keys: &[String]) -> Result<(), DeleteError> {
-        if let Some(key) = keys.iter().find(|it| self.shared.keys.parse_session_key(it).is_none()) {
+        if let Some(key) =
+            keys.iter().find(|it| self.shared.keys.parse_session_writer(it).is_none())
+        {
             return Err(DeleteError::ForeignKey(key.clone()));
         }
         Ok(self.delete_keys(keys).await?)

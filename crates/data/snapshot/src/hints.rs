@@ -102,7 +102,7 @@ impl Operation<'_> {
     }
 
     /// Sends one PUT request. It bypasses the cache, whose entries never change.
-    async fn put_hint(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
+    pub(crate) async fn put_hint(&self, key: &str, data: Bytes) -> Result<(), StoreError> {
         self.send(self.engine.store.put(key, data.clone())).await?;
         self.engine.stats.lock().uploaded_bytes += data.len() as u64;
         Ok(())

@@ -30,6 +30,7 @@ mod template_image;
 mod template_records;
 mod template_uploads;
 mod tombstones;
+mod unreported;
 mod upload;
 mod verification;
 
@@ -55,6 +56,7 @@ pub use scrub::{ObjectRoots, PinSelection, RepairError};
 pub use stats::EngineStats;
 pub use template_image::{ImageCapture, ImageError};
 pub use template_uploads::TemplateUploads;
+pub use unreported::decode_unreported_hint;
 pub use upload::{
     AccessLog, Rewrite, UploadHandle, UploadOptions, UploadRequest, UploadStatus, VmStart,
     WorkingSetHint,

@@ -40,6 +40,7 @@ const CONSENSUS_TEST: &str = "control/consensus/tests/simulated/planted.rs";
 const EXPIRY_TEST: &str = "core/lifecycle/tests/machines/expiry.rs";
 const IO_TEST: &str = "data/snapshot/tests/engine/lazy/io_scheduler.rs";
 const MIGRATION_TEST: &str = "testing/sim/tests/orderings/migrations.rs";
+const UNREPORTED_TEST: &str = "testing/sim/tests/orderings/unreported.rs";
 const UNSAVED_AGE_TEST: &str = "testing/sim/tests/orderings/unsaved_age.rs";
 const PAGING_TEST: &str = "vm/vm-stand-in/src/tests/paging.rs";
 const RECOVERY_TEST: &str = "core/lifecycle/tests/machines/recovery.rs";
@@ -226,6 +227,10 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r23_age_omits_upload_time", P4, "max_unsaved_age_exceeded", 500),
     expect_swarm("r23_only_requests_are_unsaved", P1, "unsaved_age_too_low", 1000),
     expect_test("r23_drain_suspends_age", UNSAVED_AGE_TEST),
+    expect_test("r23_saves_wait_for_coordinators", "testing/sim/tests/swarm.rs"),
+    expect_test("r23_rollback_ignores_unreported", "testing/sim/tests/swarm.rs"),
+    expect_test("r23_migration_stops_unreported_saves", UNREPORTED_TEST),
+    expect_test("r23_unreported_session_is_dead", UNREPORTED_TEST),
     expect_test("r23_load_waits_for_disk", UNSAVED_AGE_TEST),
     expect_test("r23_migration_read_back_suspends_age", UNSAVED_AGE_TEST),
     expect_test("r23_migrations_cancel_checkpoints", UNSAVED_AGE_TEST),

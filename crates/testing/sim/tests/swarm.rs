@@ -1,12 +1,14 @@
 //! The swarm scenario passes, replays and shrinks.
 
 use std::num::NonZeroUsize;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
+use sandplane_lifecycle::CheckpointPolicy;
 use sandplane_sim::swarm::Plan;
 use sandplane_sim::{Fault, FaultKind, Node, RunOptions, run_sweep, shrink_faults};
 use sandplane_throttle::Latency;
+use sandplane_vm_sim::DiskLoss;
 
 #[test]
 fn short_sweep_passes_and_matches_single_runs() {
@@ -79,4 +81,59 @@ fn cluster_that_is_lost_before_its_first_segment_recovers() {
     let report = plan.run(&RunOptions { records_timeline: true, ..RunOptions::default() });
     assert_eq!(report.violations, []);
     assert!(report.timeline.iter().any(|entry| entry.text.contains("StartImport")));
+}
+
+/// Returns the plan of `seed` with a partition of host 1 from the replicas that lasts several times `max_unsaved_age`,
+/// and ends with a power loss in two of three seeds. Odd seeds keep their other faults.
+fn create_partition_plan(seed: u64) -> Plan {
+    let (mut plan, second) = (Plan::generate(seed), Duration::from_secs(1));
+    let timeouts = &mut plan.cluster.timeouts;
+    (timeouts.lease_duration, timeouts.host_lost_timeout) = (15 * second, 18 * second);
+    plan.cluster.checkpoints =
+        CheckpointPolicy { max_unsaved_age: 3 * second, ..CheckpointPolicy::DEFAULT };
+    plan.faults.retain(|_| !seed.is_multiple_of(2));
+    let (node, destinations) = (Node::Host(1), Vec::from_iter((1..=3).map(Node::Replica)));
+    let partition = FaultKind::Partition { sources: vec![node], destinations, is_one_way: false };
+    let power_loss =
+        FaultKind::Crash { node, is_power_loss: true, disk: None, vm_loss: DiskLoss::Nothing };
+    let create_fault = |start, kind| Fault { start, trigger: None, duration: 18 * second, kind };
+    plan.faults.push(create_fault(20 * second, partition));
+    plan.faults.extend((!seed.is_multiple_of(3)).then(|| create_fault(32 * second, power_loss)));
+    plan.faults.sort_by_key(|fault| fault.start);
+    plan
+}
+
+fn check_partition_plans(seeds: Range<u64>) {
+    let run_seed = |seed| create_partition_plan(seed).run(&RunOptions::default());
+    let (mut failures, mut recording_seed_count) = (Vec::new(), 0);
+    _ = run_sweep::<()>(seeds, NonZeroUsize::new(4).expect("4 is not 0"), run_seed, |report| {
+        failures.extend(report.violations.first().map(|it| format!("seed {}: {it}", report.seed)));
+        recording_seed_count +=
+            u64::from(report.coverage.contains_key("unreported_snapshot_recorded"));
+        ControlFlow::Continue(())
+    });
+    println!("{recording_seed_count} seeds have recorded an unreported snapshot");
+    assert!(failures.is_empty() && recording_seed_count > 0, "{}", failures.join("\n"));
+}
+
+#[test]
+fn host_that_is_cut_off_keeps_saving_and_rollbacks_use_its_snapshots() {
+    check_partition_plans(0..16);
+    for (bug, rule) in [
+        ("r23_saves_wait_for_coordinators", "cut_off_host_stopped_saving"),
+        ("r23_rollback_ignores_unreported", "unreported_snapshot_ignored"),
+    ] {
+        let options = RunOptions { planted_bug: Some(bug.to_owned()), ..RunOptions::default() };
+        let catching_seed = (0..200).find(|&seed| {
+            create_partition_plan(seed).run(&options).violations.iter().any(|it| it.rule == rule)
+        });
+        println!("{bug}: seed {catching_seed:?}");
+        assert!(catching_seed.is_some(), "{bug} does not cause {rule}");
+    }
+}
+
+#[test]
+#[ignore = "runs hundreds of seeds"]
+fn host_that_is_cut_off_breaks_no_rule_in_many_seeds() {
+    check_partition_plans(0..600);
 }

@@ -13,6 +13,7 @@ use sandplane_protocol::{ApiError, api};
 use super::commit;
 use super::conversions::{to_api_error, to_api_host};
 use crate::node::Node;
+use crate::unreported::record_first_checkpoints;
 
 type HostResponse = Result<(StatusCode, Json<api::Host>), ApiError>;
 
@@ -84,13 +85,11 @@ pub(super) async fn confirm_host_lost(
     Checked(Path(id)): Checked<Path<HostId>>,
     JsonBody(request): JsonBody<api::ExpectedIncarnation>,
 ) -> HostResponse {
-    update_host(
-        &node,
-        &id,
-        Command::Host(HostCommand::ConfirmLost(id.clone(), request.incarnation)),
-        StatusCode::OK,
-    )
-    .await
+    let command = Command::Host(HostCommand::ConfirmLost(id.clone(), request.incarnation));
+    let response = update_host(&node, &id, command, StatusCode::OK).await?;
+    // The leader repeats a lookup that fails.
+    record_first_checkpoints(&node, &id).await;
+    Ok(response)
 }
 
 /// Take a lost host off the lists of the fleet, until it is heard again.

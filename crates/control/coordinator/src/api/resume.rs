@@ -37,6 +37,7 @@ use crate::controllers::recovery::{
 use crate::handle::ARCHIVE_TIMEOUT;
 use crate::hosts::bindings::BindingWatch;
 use crate::node::{Node, ReturnedBinding};
+use crate::unreported::prepare_resume_options;
 
 /// Number of times that one request resumes a session that others keep evicting.
 const MAX_RESUME_ROUNDS: usize = 8;
@@ -107,7 +108,7 @@ pub(super) async fn resume_session(
             loss_epoch: parse_loss_epoch(&headers)?,
             host,
             skips_peer: skip_peers,
-            candidates: Vec::new(),
+            ..ResumeOptions::default()
         },
         eviction_count: parse_eviction_count(&headers)?,
         request_id: parse_request_id(&headers)?,
@@ -158,6 +159,7 @@ async fn make_active(
         {
             read_recovered_state(node).await?.require_host(host).map_err(to_api_error)?;
         }
+        let options = prepare_resume_options(node, id, &request.options).await?;
         let archived_index = node.archive.get_index();
         let Prediction { fence, refusal: predicted_refusal, priority } =
             node.read(|state| predict_resume(state, id, &request, archived_index));
@@ -166,11 +168,8 @@ async fn make_active(
             (Err(error), _) => Err(error),
             (Ok(()), Some(refusal)) => Ok(Err(refusal)),
             (Ok(()), None) => {
-                propose_vm_start(
-                    node,
-                    SessionCommand::Resume(id.clone(), request.options.clone(), Some(fence)),
-                )
-                .await
+                propose_vm_start(node, SessionCommand::Resume(id.clone(), options, Some(fence)))
+                    .await
             }
         };
         if let Ok(Err(Refusal::RollbackRequired(epoch))) = outcome
@@ -208,6 +207,8 @@ async fn make_active(
             Ok(Err(Refusal::LaterEviction(count))) if !was_applied => {
                 return Err(ResumeError::LaterEviction(count));
             }
+            // This replica had not applied the loss, so it has not looked for unreported snapshots.
+            Ok(Err(Refusal::StaleObservation)) => continue,
             Ok(Err(Refusal::AwaitingDrain)) => {
                 node.resume_times.drain_waits.insert((node.runtime.now(), id.clone()));
                 if let Some(count) = hasten_drain_eviction(node, id).await {

@@ -7,7 +7,8 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures::{StreamExt, stream};
 use sandplane_lifecycle::{
-    ClusterState, Host, HostCommand, LeaseState, Refusal, Session, SessionCommand, SessionId, Zone,
+    ClusterState, Host, HostCommand, HostId, LeaseState, Refusal, Session, SessionCommand,
+    SessionId, Zone,
 };
 use sandplane_protocol::json::{Checked, JsonBody};
 use sandplane_protocol::rollback::{ConfirmZoneLost, SetRollbackPolicy};
@@ -17,8 +18,10 @@ use super::commit;
 use super::conversions::{to_api_error, to_api_host};
 use super::sessions::update_setting;
 use crate::node::Node;
+use crate::unreported::record_first_checkpoints;
 
 const MAX_CONCURRENT_CONFIRMATIONS: usize = 256;
+const MAX_CONCURRENT_HOST_LOOKUPS: usize = 16;
 
 /// Set whether a resume accepts the loss of the session's VM without `allow_rollback`. Does not resume it.
 #[utoipa::path(
@@ -60,7 +63,11 @@ pub(super) async fn confirm_zone_lost(
             "not every host of zone {zone} is confirmed as lost: {error}"
         )));
     }
-    let hosts = node.read(|state| list_zone_hosts(state, &zone).map(to_api_host).collect());
+    let hosts: Vec<_> = node.read(|state| list_zone_hosts(state, &zone).map(to_api_host).collect());
+    // The leader repeats a lookup that fails.
+    let look_up = async |id: HostId| _ = record_first_checkpoints(&node, &id).await;
+    let ids = Vec::from_iter(hosts.iter().map(|host| host.id.clone()));
+    stream::iter(ids).for_each_concurrent(MAX_CONCURRENT_HOST_LOOKUPS, look_up).await;
     Ok(Json(api::HostList { hosts }))
 }
 

@@ -43,6 +43,7 @@ pub use self::host::{Host, Lease, LeaseId, LeaseState};
 pub use self::integrity::Integrity;
 use self::integrity::VerificationKey;
 pub use self::integrity::command::IntegrityCommand;
+pub use self::integrity::unreported::{UnreportedLookup, UnreportedSnapshot};
 pub use self::outcome::{Accepted, Effect, Outcome, Refusal};
 pub use self::placement::command::PlacementCommand;
 use self::placement::{AvailableHosts, HostRing, TemplateHosts};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{
-    DestroyPermit, Eviction, HostView, KeptSnapshot, Process, ReadBackWork, RunState, UploadPlan,
-    UploadPriority, VmMachine,
+    DestroyPermit, Eviction, HostView, KeptSnapshot, Process, ReadBackWork, RunState,
+    UnreportedPlan, UploadPlan, UploadPriority, VmMachine,
 };
 use crate::{Assignment, Instant, Intent, LeasePeriod, SnapshotId, SnapshotRef};
 
@@ -51,6 +51,10 @@ pub enum Action {
     PersistUpload(KeptSnapshot),
     /// Look for the snapshot in the cluster's store. `StopWork` and `Upload` cancel that.
     CheckUpload(SnapshotRef),
+    /// Store an unreported snapshot or its hint, in the background. The agent must report its end.
+    SaveUnreported(UnreportedPlan),
+    /// Stop that.
+    StopUnreportedSave,
     /// Run this read-back, and stop any other.
     SetReadBack(Box<ReadBackWork>),
 }
@@ -64,8 +68,9 @@ impl VmMachine {
         self.checkpoints.is_measuring = matches!(operation, Action::MeasureDirtySizes { .. });
         self.background.is_idle_timeout_near =
             self.get_early_pin_time(host).is_some_and(|time| time <= host.now);
+        let mut actions = Vec::from_iter(self.next_unreported_action(&operation, host));
         self.background.has_upload_deadline = self.has_upload_deadline(host);
-        let mut actions = self.take_background_actions(host.now);
+        actions.extend(self.take_background_actions(host.now));
         actions.push(operation);
         actions
     }

@@ -66,6 +66,8 @@ impl VmMachine {
     fn take_check_action(&mut self) -> Option<Action> {
         let snapshot = self.get_unconfirmed_snapshot()?;
         let was_checking = std::mem::replace(&mut self.background.is_checking_upload, true);
+        // The check replaces any unreported save.
+        self.unreported.is_in_flight = false;
         (!was_checking).then_some(Action::CheckUpload(snapshot))
     }
 }

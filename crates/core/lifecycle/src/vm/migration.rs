@@ -202,7 +202,11 @@ impl VmMachine {
         };
         migration.checkpoint_wait_end =
             upload_deadline.map(|time| migration.checkpoint_wait_end.unwrap_or(time));
-        let awaits_checkpoint = migration.checkpoint_wait_end.is_some_and(|time| host.now < time);
+        // Without the coordinators the migration cannot end, so it does not stop the unreported saves.
+        let is_cut_off = !host.lease.has_contact(host.now)
+            && !is_bug_planted("r23_migration_stops_unreported_saves");
+        let awaits_checkpoint =
+            migration.checkpoint_wait_end.is_some_and(|time| host.now < time || is_cut_off);
         let is_waiting = (is_base_pending || awaits_checkpoint)
             && host.has_version6_rules
             && !(is_base_pending && is_bug_planted("r23_migration_read_back_suspends_age"));

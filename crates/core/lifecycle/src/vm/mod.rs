@@ -23,6 +23,7 @@ mod migration;
 mod permit;
 mod read_back;
 mod stored;
+mod unreported;
 mod unsavable;
 mod unsaved_age;
 mod uploads;
@@ -42,6 +43,8 @@ pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::{ReadBackPlan, ReadBackWork};
 pub use self::stored::KeptSnapshot;
+pub use self::unreported::UnreportedPlan;
+use self::unreported::UnreportedSaves;
 use self::unsavable::UnreadableCaptures;
 use self::uploads::{Damage, Upload};
 pub use self::uploads::{UploadPlan, UploadPriority};
@@ -109,6 +112,8 @@ pub enum Observation {
     Uploaded(ManifestDigest),
     /// `Upload` ended without a snapshot.
     UploadFailed,
+    /// `SaveUnreported` has ended, with or without success.
+    UnreportedSaveEnded,
     /// The capture of `Upload` could not be incremental, and the VM lacks pages.
     CaptureLacksPages,
     /// The pages of the capture of `Upload` stayed unreadable.
@@ -213,6 +218,7 @@ pub struct VmMachine {
     /// Number of uploads that have failed since one was stored.
     upload_failure_count: u32,
     unreadable_captures: UnreadableCaptures,
+    unreported: UnreportedSaves,
     damage: Damage,
     ended_read_backs: EndedReadBacks,
     deferred_drain: Option<DeferredDrain>,
@@ -261,6 +267,7 @@ impl VmMachine {
             may_have_unrecorded_packs: false,
             upload_failure_count: 0,
             unreadable_captures: UnreadableCaptures::default(),
+            unreported: UnreportedSaves::default(),
             damage: Damage::None,
             ended_read_backs: EndedReadBacks::default(),
             deferred_drain: None,
@@ -430,6 +437,7 @@ impl VmMachine {
                 self.end_upload();
                 self.upload_failure_count = self.upload_failure_count.saturating_add(1);
             }
+            Observation::UnreportedSaveEnded => self.unreported.is_in_flight = false,
             Observation::CaptureLacksPages => self.is_parent_untracked = true,
             Observation::CaptureUnreadable => self.unreadable_captures.add_capture(now),
             Observation::CaptureFailed => self.record_capture_failure(now),
@@ -443,7 +451,7 @@ impl VmMachine {
             Observation::ExitReason(reason) => self.exit_reason = Some(reason),
             Observation::WorkStopped => {
                 self.is_recorded_upload_running = false;
-                self.served_destination = None;
+                (self.served_destination, self.unreported.is_in_flight) = (None, false);
                 self.background.is_checking_upload = false;
                 self.end_upload();
                 if self.process == Process::Restoring {

@@ -76,15 +76,18 @@ impl VmMachine {
     /// Returns whether a write's deadline depends on the upload in flight. That includes a write after the
     /// capture, whose own upload cannot start before this one ends.
     pub(super) fn has_upload_deadline(&self, host: &HostView) -> bool {
-        self.upload.is_some()
+        (self.upload.is_some() || self.unreported.is_in_flight)
             && self.get_checkpoint_due_time(host).is_some()
             && !is_bug_planted("r23_upload_ignores_deadline")
     }
 
-    /// Returns when to evaluate [`Self::has_upload_deadline`] again. A request does not wake the VM's task.
+    /// Returns when to evaluate [`Self::has_upload_deadline`] and the need for an unreported save again. Neither a
+    /// request nor a missing grant wakes the VM's task.
     pub(super) fn get_upload_poll_time(&self, host: &HostView) -> Option<Instant> {
         let may_change =
-            self.upload.is_some() && self.is_running(host) && !self.has_upload_deadline(host);
+            (self.upload.is_some() && self.is_running(host) && !self.has_upload_deadline(host))
+                || self.get_checkpoint_wait_end().is_some()
+                || self.is_awaiting_record(host);
         Some(
             host.now + self.get_max_unsaved_age(host).filter(|_| may_change)? / UPLOAD_POLL_DIVISOR,
         )

@@ -50,7 +50,7 @@ define_kinds! {
     }
     it in Command::Placement(it) => PlacementCommand { SetHostHealth MoveRestore EvictEarly Migrate }
     it in Command::Integrity(it) => IntegrityCommand {
-        RequestVerification RecordVerification ReportSnapshotDamage ClearSnapshotDamage
+        RequestVerification RecordVerification ReportSnapshotDamage ClearSnapshotDamage RecordUnreportedSnapshot
     }
     it in Command::Recovery(RecoveryCommand::Recover(it)) => RecoveryStep {
         Begin RecordSnapshots StartAdoption Finish RecordSearch RecordTemplate ApplyHints RecordRegion RecordRemovals
@@ -349,6 +349,20 @@ impl Recorder {
             counter_floor: 0,
             entries: vec![fork_index],
         });
+        let saved = self.fixture.get_session().saved().cloned().expect("the session is saved");
+        let origin = SnapshotOrigin::Session {
+            session: session(),
+            id: SnapshotId { sequence: 100, ..saved.id },
+        };
+        let hint = Box::new(UnreportedSnapshot {
+            snapshot: SnapshotRef { origin, ..saved.snapshot },
+            saved_id: Some(saved.id),
+            parent_id: Some(saved.id),
+            reboot_count: 1,
+            unix_millis: UNIX_MILLIS,
+        });
+        self.report(VmEvent::Exited);
+        self.apply(IntegrityCommand::RecordUnreportedSnapshot { session: session(), hint });
         self.apply(IntegrityCommand::RequestVerification(session()));
         self.apply(self.fixture.create_verdict(Integrity::Corrupt));
     }

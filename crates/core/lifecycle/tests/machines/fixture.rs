@@ -276,6 +276,7 @@ pub(crate) fn create_rollback(epoch: u64) -> Command {
         get_session_id(),
         ResumeOptions {
             skips_peer: false,
+            lacks_unreported_lookup: false,
             loss_epoch: None,
             allow_rollback: true,
             epoch: Some(Epoch(epoch)),

@@ -26,7 +26,7 @@ use crate::vm::records::{
 };
 use crate::vm::restore::restore_vm;
 use crate::vm::storage_needs::serve_storage_needs;
-use crate::vm::transfers::save_vm;
+use crate::vm::transfers::{save_unreported, save_vm};
 
 /// After this the task abandons an operation and asks for the next action, so that a VM that
 /// hangs can still be destroyed. It says nothing about the VM. Restores and captures have no
@@ -105,6 +105,11 @@ impl VmTask {
             Action::CheckUpload(snapshot) => {
                 self.transfer = check_earlier_upload(host.clone(), snapshot).boxed().fuse();
             }
+            Action::SaveUnreported(plan) => {
+                self.transfer =
+                    save_unreported(host.clone(), slot.clone(), get_vm(slot), plan).boxed().fuse();
+            }
+            Action::StopUnreportedSave => self.transfer = Fuse::terminated(),
             Action::SetReadBack(work) => self.read_backs.set_work(host, slot, *work),
             operation => unreachable!("{operation:?} is not a background action"),
         }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use sandplane_lifecycle::{
-    ManifestDigest, Observation, RecordHint, SessionLineage, SnapshotOrigin, UploadPlan,
+    Assignment, ManifestDigest, Observation, RecordHint, SessionLineage, SnapshotOrigin,
+    UnreportedPlan, UnreportedSnapshot, UploadPlan,
 };
 use sandplane_snapshot::{UploadError, UploadOptions, UploadRequest};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
@@ -47,6 +48,63 @@ pub(crate) async fn save_vm(
     }
 }
 
+/// Performs [`Action::SaveUnreported`](sandplane_lifecycle::Action::SaveUnreported). After a failure the next one
+/// follows in its own time, and the next checkpoint meets any lasting cause.
+pub(crate) async fn save_unreported(
+    host: Arc<Host>,
+    slot: Arc<VmSlot>,
+    vm: Arc<dyn Vm>,
+    plan: UnreportedPlan,
+) -> Observation {
+    let UnreportedPlan { id, parent, assignment } = plan;
+    let (session, parent_id) = (&assignment.session, parent.get_id_in(&assignment.session));
+    let save = async {
+        let mut snapshot = parent.clone();
+        if let Some(id) = id {
+            let baseline = parent_id.or(assignment.saved_id());
+            let capture = vm.capture(id.to_unreported_capture(), baseline, false).await?;
+            let request = UploadRequest {
+                origin: SnapshotOrigin::Session { session: session.clone(), id },
+                capture,
+                parent: Some(parent),
+                template: assignment.template.clone(),
+                reuse_stored_packs: false,
+            };
+            let options = create_upload_options(&host, &slot, &assignment).await;
+            snapshot = host.engine.upload_with_options(request, options).await?;
+            tracing::info!(%session, snapshot = %id, "unreported snapshot stored");
+        }
+        let hint = UnreportedSnapshot {
+            snapshot,
+            saved_id: assignment.saved_id(),
+            parent_id,
+            reboot_count: slot.machine.lock().get_reboot_count(),
+            unix_millis: host.runtime.wall_time().as_millisecond(),
+        };
+        while host.engine.write_unreported_hint(&hint).await.is_err() {}
+        Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
+    };
+    if let Err(error) = save.await {
+        tracing::warn!(%session, %error, "cannot store an unreported snapshot");
+    }
+    Observation::UnreportedSaveEnded
+}
+
+async fn create_upload_options(
+    host: &Host,
+    slot: &VmSlot,
+    assignment: &Assignment,
+) -> UploadOptions {
+    let vm_reboot_count = slot.machine.lock().get_reboot_count();
+    UploadOptions {
+        working_set: create_hint(host, slot).await,
+        handle: slot.upload_handle.clone(),
+        rewrite: None,
+        lineage: Some(SessionLineage { vm_reboot_count, ..assignment.to_lineage() }),
+        rollback_hint: wait_for_rollback_hint(host, slot).await,
+    }
+}
+
 async fn capture_and_upload(
     host: &Host,
     slot: &VmSlot,
@@ -80,14 +138,8 @@ async fn capture_and_upload(
         template: assignment.template.clone(),
         reuse_stored_packs,
     };
-    let vm_reboot_count = slot.machine.lock().get_reboot_count();
-    let options = UploadOptions {
-        working_set: create_hint(host, slot).await,
-        handle: slot.upload_handle.clone(),
-        rewrite: is_rewrite.then_some(rewrite),
-        lineage: Some(SessionLineage { vm_reboot_count, ..assignment.to_lineage() }),
-        rollback_hint: wait_for_rollback_hint(host, slot).await,
-    };
+    let options = create_upload_options(host, slot, assignment).await;
+    let options = UploadOptions { rewrite: is_rewrite.then_some(rewrite), ..options };
     let upload = pin!(host.engine.upload_with_options(request, options));
     match select(pin!(wait_for_replaceable_capture(slot)), upload).await {
         Either::Left((error, _)) => {

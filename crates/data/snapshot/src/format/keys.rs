@@ -10,6 +10,9 @@ use super::{Hash, truncate_hash};
 /// Number of first segments over which keys are spread; S3 limits request rates per prefix.
 const PREFIX_COUNT: u8 = 32;
 
+/// The name of the hint among the objects of an unreported snapshot.
+const UNREPORTED_HINT_NAME: &str = "unreported";
+
 /// MinIO omits a directory with the first suffix from listings, and SeaweedFS one with the second.
 const UNLISTED_SUFFIXES: [&str; 2] = ["__XLDIR__", ".versions"];
 
@@ -194,6 +197,23 @@ impl KeySpace {
     pub(crate) fn format_manifest_key(&self, snapshot: &SnapshotRef) -> String {
         let id = hex::encode(truncate_hash(&snapshot.manifest.hash));
         [&self.format_writer_prefix(&snapshot.origin), &id, ".manifest"].concat()
+    }
+
+    pub(crate) fn format_unreported_hint_key(&self, writer: &SnapshotOrigin) -> String {
+        [&self.format_writer_prefix(writer), UNREPORTED_HINT_NAME].concat()
+    }
+
+    /// Returns the snapshot's id if `key` is that of the hint of one of this cluster's unreported snapshots.
+    pub(crate) fn parse_unreported_hint_key(&self, key: &str) -> Option<SnapshotId> {
+        let id = key.ends_with(UNREPORTED_HINT_NAME).then(|| parse_writer(key))??;
+        let writer = SnapshotOrigin::Session { session: key.split('/').nth(3)?.parse().ok()?, id };
+        (key == self.format_unreported_hint_key(&writer)).then_some(id)
+    }
+
+    /// Returns the capture that wrote `key`, if that is a pack, manifest or hint of one of this cluster's sessions.
+    pub(crate) fn parse_session_writer(&self, key: &str) -> Option<SnapshotId> {
+        let writer = self.parse_session_key(key).map(|parts| parts.writer);
+        writer.or_else(|| self.parse_unreported_hint_key(key))
     }
 
     pub(crate) fn format_pack_key(&self, writer: &SnapshotOrigin, id: &Hash) -> String {

@@ -68,8 +68,11 @@ impl Monitor {
             Command::Placement(PlacementCommand::EvictEarly { .. }) => self.pressure_idle_time,
             _ => None,
         };
-        let is_late_search =
-            matches!(command, Command::Recovery(RecoveryCommand::RecordLateSearch { .. }));
+        let is_late_search = matches!(
+            command,
+            Command::Recovery(RecoveryCommand::RecordLateSearch { .. })
+                | Command::Integrity(IntegrityCommand::RecordUnreportedSnapshot { .. })
+        );
         let is_lease_command = matches!(
             command,
             Command::Host(HostCommand::DegradeLease { .. })
@@ -112,6 +115,7 @@ impl Monitor {
             expiry_deadline,
             damage,
             catalog,
+            fault_log,
             ..
         } = state;
         if previous_state.recovery_phase().is_some_and(|phase| !phase.admits_reports()) {
@@ -195,6 +199,9 @@ impl Monitor {
                 ),
                 self.check_final_snapshot((cluster, damage), truth, records, is_host_draining),
                 self.check_rollback_target((cluster, damage), truth, records),
+                truth.unreported.check_rollback(records, || {
+                    damage.has_had_damage(id) || fault_log.has_had_damaged_reads
+                }),
                 self.check_migration((cluster, damage), truth, records),
                 change.check_activation(truth),
                 change.check_idle_eviction(
@@ -337,6 +344,7 @@ fn describe_command(command: &Command) -> Vec<(Option<SessionId>, String)> {
         | Command::Session(SessionCommand::PostponeExpiry(session))
         | Command::Integrity(IntegrityCommand::RequestVerification(session))
         | Command::Integrity(IntegrityCommand::RecordVerification { session, .. })
+        | Command::Integrity(IntegrityCommand::RecordUnreportedSnapshot { session, .. })
         | Command::Placement(PlacementCommand::MoveRestore { session, .. })
         | Command::Placement(PlacementCommand::EvictEarly { session, .. })
         | Command::Placement(PlacementCommand::Migrate { session, .. })

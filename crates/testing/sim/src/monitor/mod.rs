@@ -26,6 +26,7 @@ mod resumes;
 mod tenants;
 mod truth;
 mod undisturbed;
+mod unreported;
 mod unsaved_age;
 mod vms;
 mod waits;

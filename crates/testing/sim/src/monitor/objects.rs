@@ -6,6 +6,7 @@ use sandplane_testpoint::record_coverage;
 
 use super::paging::check_page_source;
 use super::truth::SessionTruth;
+use super::unreported::is_unreported_hint;
 use super::{Finding, Monitor, find_activated_vm, require};
 use crate::Trigger;
 
@@ -51,6 +52,11 @@ impl Monitor {
             (StoreEvent::PutStarted, _) if is_saved() => return state.repair_puts.push(put),
             (StoreEvent::PutEnded, Some(index)) => return drop(state.repair_puts.remove(index)),
             _ => {}
+        }
+        if let Some((truth, id)) =
+            truth.as_mut().filter(|_| is_unreported_hint(key)).zip(parse_writer(key))
+        {
+            truth.unreported.observe_hint(id, self.store.get_object(key).as_deref());
         }
         let writer =
             truth.as_mut().zip(owner.as_ref()).and_then(|(it, (_, id))| it.vms.get_mut(id));
@@ -118,7 +124,8 @@ fn check_object_change(
     event: StoreEvent,
 ) -> Result<(), Finding> {
     require!(
-        event != StoreEvent::Overwritten,
+        // A repeated hint differs only in its time and its reboot count.
+        event != StoreEvent::Overwritten || is_unreported_hint(key),
         P1,
         "object_overwritten",
         "{key} was replaced with different bytes"

@@ -100,6 +100,7 @@ impl VmTruth {
 #[derive(Default)]
 pub(crate) struct SessionTruth {
     pub(crate) migration: super::migrations::MigrationTruth,
+    pub(crate) unreported: super::unreported::UnreportedTruth,
     pub(crate) required_pins: super::pins::RequiredPins,
     /// Every VM that exists, and the most recently activated one.
     pub(crate) vms: BTreeMap<VmId, VmTruth>,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use sandplane_lifecycle::{Epoch, Incarnation, Intent, MigrationVms, Session, SnapshotId, VmId};
 use sandplane_testpoint::record_coverage;
 
+use super::unreported::{PartitionWatch, SaveSettings};
 use super::{Finding, MonitorState, SessionTruth, require};
 use crate::{Cluster, FaultKind, Node};
 
@@ -25,11 +26,14 @@ const OPERATIONS_PER_CAPTURE: u32 = 6;
 pub(crate) struct FaultLog {
     active: Vec<FaultKind>,
     recent: Vec<FaultKind>,
+    pub(super) has_had_damaged_reads: bool,
 }
 
 impl FaultLog {
     pub(crate) fn set_active_faults(&mut self, faults: Vec<FaultKind>) {
         self.recent.extend(faults.iter().cloned());
+        self.has_had_damaged_reads |=
+            faults.iter().any(|it| matches!(it, FaultKind::DamagedReads(_)));
         self.active = faults;
     }
 
@@ -82,6 +86,29 @@ fn find_obstruction(kind: &FaultKind, number: usize) -> Option<Obstruction> {
     }
 }
 
+/// Returns whether `kind` keeps every grant from host `number`.
+fn is_host_cut_off(cluster: &Cluster, kind: &FaultKind, number: usize) -> bool {
+    let FaultKind::Partition { sources, destinations, .. } = kind else { return false };
+    [(sources, destinations), (destinations, sources)].into_iter().any(|(side, other_side)| {
+        side.contains(&Node::Host(number))
+            && cluster.list_replicas().all(|it| other_side.contains(&it))
+    })
+}
+
+/// Returns whether `kind` can delay an upload of host `number` between its requests.
+fn may_delay_uploads(kind: &FaultKind, number: usize) -> bool {
+    match kind {
+        FaultKind::StorePartition(nodes) => nodes.contains(&Node::Host(number)),
+        FaultKind::StoreErrors(_)
+        | FaultKind::StoreThrottling(_)
+        | FaultKind::StoreCongestion(_)
+        | FaultKind::SlowHostLinks(_)
+        | FaultKind::SealedTimeline
+        | FaultKind::StoreOutage => true,
+        _ => false,
+    }
+}
+
 /// The part of a session whose changes its host must learn of before it can start a capture.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Version {
@@ -118,6 +145,7 @@ struct SessionWatch {
     upload_start: Option<Duration>,
     /// Whether a checkpoint may have been too slow during the migration in progress, whose transfer then has priority.
     may_transfer_first: bool,
+    partition: PartitionWatch,
 }
 
 /// The times until which faults can affect one host.
@@ -125,6 +153,9 @@ struct SessionWatch {
 struct ObstructionEnds {
     assignments: Duration,
     captures: Duration,
+    uploads: Duration,
+    /// Whether the host has no contact with any replica at present.
+    is_cut_off: bool,
 }
 
 /// Samples every session. Never completes.
@@ -144,6 +175,10 @@ pub(crate) async fn watch_unsaved_ages(cluster: Cluster) {
             let has_obstruction = |expected| {
                 faults.iter().any(|kind| find_obstruction(kind, number) == Some(expected))
             };
+            ends.is_cut_off = faults.iter().any(|kind| is_host_cut_off(&cluster, kind, number));
+            if faults.iter().any(|kind| may_delay_uploads(kind, number)) {
+                ends.uploads = now + FAULT_RECOVERY_TIME;
+            }
             if has_obstruction(Obstruction::Captures) {
                 ends.captures = now + FAULT_RECOVERY_TIME;
             }
@@ -233,7 +268,7 @@ impl SessionWatch {
                 || self.migration_start.is_none());
         let is_obstructed = cannot_capture
             || !vm.can_run()
-            || open_capture.is_some_and(|id| !id.is_migration_round())
+            || open_capture.is_some_and(|id| !id.to_stored_id().is_migration_round())
             || assignment.is_save_unarchived
             || self.may_transfer_first;
         if is_obstructed || previous != Some(version) {
@@ -250,6 +285,30 @@ impl SessionWatch {
         let max_delay = (max_age / 2).div_f64(min_rate)
             + OPERATIONS_PER_CAPTURE * operation_time
             + 2 * SAMPLE_INTERVAL;
+        let settings = SaveSettings { incarnation: assignment.incarnation, max_age };
+        let settings = Some(settings).filter(|_| {
+            has_version6_rules
+                && !max_age.is_zero()
+                && !assignment.is_rewrite_required
+                && agent == Some(assignment.incarnation)
+        });
+        let is_informed = self.partition.track_settings(
+            (vm.key.vm, settings),
+            (now, ASSIGNMENT_DELAY),
+            ends.assignments,
+        );
+        let could_save = is_informed
+            && ends.is_cut_off
+            && ends.captures.max(ends.uploads) <= now
+            && vm.can_run()
+            && open_capture.is_none()
+            && vm.put_count == 0;
+        // The host notices a missing record within a quarter of the age, and polls for that.
+        self.partition.check_writes(
+            (record, truth),
+            if could_save { SAMPLE_INTERVAL } else { Duration::ZERO },
+            max_delay + (max_age / 2).div_f64(min_rate),
+        )?;
         let migration_start = self.migration_start;
         if assignment.migration.is_none() {
             self.migration_start = has_version6_rules.then_some(now);

@@ -17,7 +17,10 @@ use crate::{Node, Trigger};
 
 impl Monitor {
     pub(super) fn observe_vm_event(&self, host: usize, vm: &SimVm, event: VmEvent<'_>) {
-        let id = &vm.key().session;
+        let (id, mut event) = (&vm.key().session, event);
+        if let VmEvent::Captured { id, .. } | VmEvent::CaptureReleased { id } = &mut event {
+            *id = id.to_stored_id();
+        }
         if let VmEvent::SentDatagrams { addresses } = event
             && !is_foreign(vm.key())
         {

@@ -30,6 +30,7 @@ mod saving;
 mod script;
 mod sizes;
 mod slow_disks;
+mod unreported;
 mod unsaved_age;
 mod upgrades;
 mod uploads;

@@ -7,6 +7,7 @@ use sandplane_coordinator::{RecoveryOptions, create_empty_backup};
 use sandplane_lifecycle::{
     DeadReason, RecoveryPhase, SessionState, SnapshotPurpose, VmEvent, VmReport,
 };
+use sandplane_protocol::guest::Device;
 use sandplane_runtime_sim::{MessageAction, ObjectDamage};
 use sandplane_sim::Node;
 use sandplane_sim::host_messages::decode_reports;
@@ -581,5 +582,34 @@ fn open_migration_ends_as_its_destination_witnesses() {
             script.read_with_consent().await
         };
         assert_result(planted_bug, read_value, expected);
+    }
+}
+
+#[test]
+fn rollback_after_a_recovery_starts_from_the_newest_unreported_snapshot() {
+    for is_imported in [false, true] {
+        let read_value = async |script: &Script| {
+            let (cluster, network) = (&script.cluster, script.cluster.world().network());
+            script.create_idle_session(1).await;
+            script.client.set_max_unsaved_age(&script.id, Some(10)).await.unwrap();
+            let binding = script.resume_on_host(1).await.unwrap().binding.unwrap();
+            cluster.world().sleep(Duration::from_secs(2)).await;
+            for replica in cluster.list_replicas() {
+                network.partition(cluster.get_machine(HOST), cluster.get_machine(replica));
+            }
+            for value in 2..6 {
+                let guest = script.client.open_bound_guest(&binding);
+                guest.write(Device::Disk, 0, vec![value].into()).await.unwrap();
+                cluster.world().sleep(Duration::from_secs(10)).await;
+            }
+            cluster.cut_power(HOST);
+            lose_replicas(script).await;
+            match is_imported {
+                true => script.import_backup(create_backup(script)).await,
+                false => script.restore_backup(create_backup(script)).await,
+            }
+            script.read_with_consent().await
+        };
+        assert_result(None, read_value, AfterConsent(5));
     }
 }

@@ -35,6 +35,16 @@ pub enum IntegrityCommand {
     /// Records that a coordinator read that snapshot intact after the report at the second index.
     #[tag(11)]
     ClearSnapshotDamage(LogIndex, LogIndex),
+    /// Records the snapshot of a lost VM that a hint in the store names. It needs rules version 6.
+    #[tag(12)]
+    RecordUnreportedSnapshot {
+        /// The session.
+        #[tag(1, required)]
+        session: SessionId,
+        /// The hint.
+        #[tag(2, required)]
+        hint: Box<crate::UnreportedSnapshot>,
+    },
 }
 
 impl IntegrityCommand {
@@ -43,6 +53,9 @@ impl IntegrityCommand {
             Self::RequestVerification(id) => transaction.request_verification(&id),
             Self::RecordVerification { session, snapshot, examined_index, damage } => {
                 transaction.record_verification(&session, snapshot, examined_index, damage)
+            }
+            Self::RecordUnreportedSnapshot { session, hint } => {
+                transaction.record_unreported_snapshot(&session, *hint)
             }
             Self::ReportSnapshotDamage(entry) => {
                 transaction.report_snapshot_damage(entry);
@@ -62,6 +75,7 @@ impl SubjectCommand for IntegrityCommand {
             Self::RequestVerification(_) => EventCause::VerificationRequested,
             Self::RecordVerification { damage: None, .. } => EventCause::SnapshotIntact,
             Self::RecordVerification { .. } => EventCause::SnapshotCorrupt,
+            Self::RecordUnreportedSnapshot { .. } => EventCause::SnapshotSaved,
             Self::ReportSnapshotDamage(_) | Self::ClearSnapshotDamage(..) => EventCause::Other,
         }
     }

@@ -6,6 +6,7 @@
 pub(crate) mod command;
 mod fields;
 mod rollback;
+pub(crate) mod unreported;
 pub(crate) mod unsavable;
 
 use std::sync::Arc;

@@ -300,6 +300,9 @@ pub struct ResumeOptions {
     /// A new VM reads nothing from another host's cache.
     #[tag(11)]
     pub skips_peer: bool,
+    /// The proposer has not looked for unreported snapshots, so a rollback is refused. It needs rules version 6.
+    #[tag(61)]
+    pub lacks_unreported_lookup: bool,
     /// The hosts for a new VM, as ranked by the proposer.
     #[tag(10)]
     pub candidates: Vec<Candidate>,

@@ -32,7 +32,7 @@ impl Session {
         self.attempt
     }
 
-    pub(super) fn has_leased_vm(&self) -> bool {
+    pub(crate) fn has_leased_vm(&self) -> bool {
         self.activated.as_ref().is_some_and(|vm| vm.contact == Contact::Leased)
     }
 }
@@ -47,6 +47,9 @@ impl Transaction<'_> {
         let mut is_repeat = false;
         self.update_session(id, |transaction, session| {
             let plan = transaction.state.plan_resume(session, &options, fence)?;
+            if transaction.state.is_unreported_lookup_missing(session, &options) {
+                return Err(Refusal::StaleObservation);
+            }
             is_repeat = plan == ResumePlan::Repeat;
             let previous_epoch = session.epoch;
             // Only a request that names an epoch is refused because of its own earlier attempt.
