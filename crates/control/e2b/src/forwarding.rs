@@ -1,5 +1,6 @@
 //! Delivering one request to a sandbox's current binding.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::body::HttpBody;
@@ -8,12 +9,12 @@ use http::{HeaderValue, header};
 use http_body_util::BodyExt;
 use sandplane_guest_agent::{CONNECT_PATH, FILE_SIZE_HEADER, VERSION_HEADER, is_streaming_call};
 use sandplane_lifecycle::{SessionId, SessionState};
-use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{Binding, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, read_body};
 use sandplane_protocol::proxy::{buffer_short_body, rewrite_request, rewrite_response};
-use sandplane_protocol::response_fence::ResponseFence;
+use sandplane_protocol::response_fence::{ResponseFence, interrupt_silent_body};
 use sandplane_protocol::tunnel::UpgradeRequest;
+use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Backoff, Body, Request, Response, TlsConnection};
 
 use crate::Adapter;
@@ -29,6 +30,8 @@ use crate::timeout_renewal::TimeoutRenewal;
 
 /// How often a request without a response checks that its sandbox still runs.
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How often an open response or tunnel checks that its VM is not lost.
+const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(40);
 /// A request with a body up to this size is buffered, so that it can be sent again.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
 /// How long a body is read before it counts as activity.
@@ -201,12 +204,13 @@ impl Adapter {
         request.headers_mut().insert(header::AUTHORIZATION, binding.token.to_header_value());
         let open_request = self.open_requests.register_call(&self.tenant, id);
         let exchange = Box::pin(self.runtime.send(request));
-        let mut response = match future::select(exchange, Box::pin(self.wait_until_stopped(id)))
-            .await
-        {
-            Either::Left((result, _)) => result.map_err(|error| describe_failure(id, error))?,
-            Either::Right(((), _)) => return Err(describe_failure(id, "the VM stopped serving")),
-        };
+        let mut response =
+            match future::select(exchange, Box::pin(self.wait_until_stopped(id, &fence))).await {
+                Either::Left((result, _)) => result.map_err(|error| describe_failure(id, error))?,
+                Either::Right(((), _)) => {
+                    return Err(describe_failure(id, "the VM stopped serving"));
+                }
+            };
         if response.headers_mut().remove(VERSION_HEADER).is_none() {
             let is_refused = response.status() == http::StatusCode::CONFLICT;
             let cause = describe_response(response).await;
@@ -220,9 +224,14 @@ impl Adapter {
             response.headers_mut().remove(sandplane_protocol::guest::ROLLBACK_COUNT_HEADER);
         }
         response = fence.guard_response(response).map_err(|error| describe_failure(id, error))?;
+        let loss = self.wait_for_vm_loss(id.clone(), fence.clone());
         if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
             let relay = tunnel.relay(self.runtime.clone(), Vec::new(), move || fence.is_open());
-            self.runtime.spawn_detached(relay);
+            self.runtime.spawn_detached(async move {
+                future::select(pin!(relay), pin!(loss)).await;
+            });
+        } else {
+            response = response.map(|body| interrupt_silent_body(body, loss));
         }
         // A server on a guest's port cannot ask for a request to the agent.
         if path_prefix.is_empty() {
@@ -279,16 +288,37 @@ impl Adapter {
     }
 
     /// Bounds a request to a host that is cut off. A guest request has no timeout of its own.
-    async fn wait_until_stopped(&self, id: &SessionId) {
+    async fn wait_until_stopped(&self, id: &SessionId, fence: &ResponseFence) {
         loop {
             self.runtime.sleep(STATE_CHECK_INTERVAL).await;
-            if self
-                .client
-                .get_session(id)
-                .await
-                .is_ok_and(|it| get_state(&it) != Some(SandboxState::Running))
+            // The read closes `fence` after a rollback.
+            let session = self.client.get_session(id).await;
+            if session.is_ok_and(|it| get_state(&it) != Some(SandboxState::Running))
+                || !fence.is_open()
             {
                 return;
+            }
+        }
+    }
+
+    /// Completes once the VM of a response was replaced or deleted, or has lost its lease. A host whose agent is stopped
+    /// closes no connection.
+    fn wait_for_vm_loss(
+        &self,
+        id: SessionId,
+        fence: ResponseFence,
+    ) -> impl Future<Output = ApiError> + use<> {
+        let (runtime, client) = (self.runtime.clone(), self.client.clone());
+        async move {
+            loop {
+                runtime.sleep(STREAM_CHECK_INTERVAL).await;
+                let state = Box::pin(client.get_session(&id)).await.map(|session| session.state);
+                if matches!(state, Ok(SessionState::Unreachable | SessionState::Dead))
+                    || !fence.is_open()
+                {
+                    return ErrorCode::Unavailable
+                        .with_message("the VM stopped serving during the response");
+                }
             }
         }
     }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use http_body::{Frame, SizeHint};
 use sandplane_runtime::{Body, Response};
 
@@ -46,6 +48,46 @@ pub fn create_replacement_error() -> ApiError {
     ErrorCode::Unavailable.with_message("a rollback has replaced the VM that received the request")
 }
 
+/// Returns a body that fails with the output of `interruption`, once that completes while `body` has no data. A fence
+/// alone ends no body whose host is silent.
+pub fn interrupt_silent_body(
+    body: Body,
+    interruption: impl Future<Output = ApiError> + Send + 'static,
+) -> Body {
+    Body::new(InterruptibleBody { body, interruption: interruption.boxed() })
+}
+
+struct InterruptibleBody {
+    body: Body,
+    interruption: BoxFuture<'static, ApiError>,
+}
+
+impl http_body::Body for InterruptibleBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) {
+            return Poll::Ready(frame);
+        }
+        let error = ready!(self.interruption.poll_unpin(context));
+        // A later poll must not reach the completed future.
+        self.interruption = future::ready(error.clone()).boxed();
+        Poll::Ready(Some(Err(axum::Error::new(error))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
 struct FencedBody {
     body: Body,
     fence: ResponseFence,
@@ -71,5 +113,22 @@ impl http_body::Body for FencedBody {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    #[test]
+    fn interruption_ends_a_body_only_once_it_has_no_data() {
+        let chunks = stream::iter([Ok::<_, ApiError>("data")]).chain(stream::pending());
+        let body =
+            interrupt_silent_body(Body::from_stream(chunks), async { create_replacement_error() });
+        let mut chunks = body.into_data_stream();
+        let results = [(); 3].map(|()| chunks.next().now_or_never().unwrap().unwrap().ok());
+        assert_eq!(results, [Some("data".into()), None, None]);
     }
 }

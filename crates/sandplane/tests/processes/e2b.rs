@@ -567,6 +567,37 @@ async fn request_that_its_host_does_not_answer_restarts_a_timeout_that_kills() {
 }
 
 #[tokio::test]
+async fn request_to_a_silent_host_fails_after_a_rollback() {
+    let mut adapter = Adapter::start().await;
+    let sandbox = adapter.create_sandbox(json!({})).await;
+    let (host, binding) = adapter.bind_mock_host(&sandbox).await;
+    let mut session = adapter.cluster.client.get_session(&get_id(&sandbox)).await.unwrap();
+    session.binding = Some(binding);
+    let (session, listener) = (
+        Arc::new(parking_lot::Mutex::new(session)),
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let (shared_session, url) =
+        (session.clone(), format!("http://{}", listener.local_addr().unwrap()));
+    let routes = Router::new().fallback(async move || Json(shared_session.lock().clone()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let config =
+        ClientConfig { coordinator_urls: vec![url], ..create_adapter_config(&adapter.cluster) };
+    adapter.router =
+        sandplane_e2b::create_router(create_runtime(), config, "test".into(), Default::default())
+            .unwrap();
+    let roll_back = async {
+        let connection = host.accept().await.unwrap();
+        let mut session = session.lock();
+        (session.epoch.0, session.rollback_count) = (session.epoch.0 + 1, 1);
+        connection
+    };
+    let request = tokio::time::timeout(WAIT_TIMEOUT, adapter.call_agent("GET /files", &sandbox));
+    let (reply, _connection) = futures::join!(request, roll_back);
+    reply.unwrap().expect_error(502, "the VM stopped serving");
+}
+
+#[tokio::test]
 async fn cpu_count_of_the_template_and_exit_reason_reach_the_caller() {
     let mut adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;

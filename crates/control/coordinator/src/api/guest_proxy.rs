@@ -8,14 +8,14 @@ use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::State;
 use futures::future::{self, Either};
-use futures::{FutureExt, stream};
+use futures::stream;
 use http::{StatusCode, header};
 use http_body_util::BodyExt;
 use sandplane_lifecycle::{Session, SessionId, SessionState};
 use sandplane_protocol::api::{self, Binding};
 use sandplane_protocol::guest::GUEST_AGENT_HEADER;
 use sandplane_protocol::proxy::{GuestPath, buffer_short_body, rewrite_request, rewrite_response};
-use sandplane_protocol::response_fence::ResponseFence;
+use sandplane_protocol::response_fence::{ResponseFence, interrupt_silent_body};
 use sandplane_protocol::tunnel::UpgradeRequest;
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::{Body, Request, Response};
@@ -202,7 +202,7 @@ async fn check_host_refusal(response: Response) -> Result<Response, ApiError> {
 }
 
 async fn forward_request(
-    node: &Node,
+    node: &Arc<Node>,
     id: &SessionId,
     binding: Binding,
     fence: ResponseFence,
@@ -220,16 +220,18 @@ async fn forward_request(
     {
         Either::Left((Ok(response), _)) => {
             let mut response = fence.guard_response(response)?;
+            let loss = wait_for_vm_loss(node.clone(), id.clone(), fence.clone());
             if let Some(tunnel) = upgrade.and_then(|upgrade| upgrade.into_tunnel(&mut response)) {
                 let limits = vec![node.admission.guest_requests.limit.clone()];
-                node.runtime.spawn_detached(
-                    tunnel
-                        .relay(node.runtime.clone(), limits, move || fence.is_open())
-                        .map(move |()| drop(permit)),
-                );
+                let relay = tunnel.relay(node.runtime.clone(), limits, move || fence.is_open());
+                node.runtime.spawn_detached(async move {
+                    future::select(pin!(relay), pin!(loss)).await;
+                    drop(permit);
+                });
                 return Ok(rewrite_response(response));
             }
-            return Ok(rewrite_response(response).map(|body| attach_permit(body, permit)));
+            let guard_body = |body| attach_permit(interrupt_silent_body(body, loss), permit);
+            return Ok(rewrite_response(response).map(guard_body));
         }
         Either::Left((Err(error), _)) => error.to_string(),
         Either::Right(((), _)) => "the VM stopped serving".to_owned(),
@@ -249,6 +251,24 @@ async fn wait_for_end_of_service(node: &Node, id: &SessionId) {
         let change = watch.wait_for_change();
         if !node.read(|state| state.get_session(id).is_some_and(|it| is_serving(&it))) {
             return node.runtime.sleep(HOST_TIMEOUT).await;
+        }
+        change.await;
+    }
+}
+
+/// Completes a while after the VM of a response was replaced or deleted, or has lost its lease. A host whose agent is
+/// stopped closes no connection.
+async fn wait_for_vm_loss(node: Arc<Node>, id: SessionId, fence: ResponseFence) -> ApiError {
+    let watch = node.changes.watch_session(&id);
+    loop {
+        let change = watch.wait_for_change();
+        let state = node.read(|state| Some(state.get_session(&id)?.state()));
+        if matches!(state, None | Some(SessionState::Unreachable | SessionState::Dead))
+            || !fence.is_open()
+        {
+            node.runtime.sleep(HOST_TIMEOUT).await;
+            return ErrorCode::Unavailable
+                .with_message("the VM stopped serving during the response");
         }
         change.await;
     }
