@@ -17,6 +17,8 @@ of 8 GiB, and sparse files. Each path's parents are resolved in the merged tree 
 Whiteouts apply only to lower layers, so all of a layer's come first, whatever their position. Resolving them in order would let `d -> e` and then `d/.wh.f` delete `e/f`.
 Resolving them in the lower tree alone would let an opaque directory that replaces a link empty the link's target. So a whiteout follows only the links that its layer keeps.
 
-**Cost.** One more dependency. A path has at most 4,096 bytes and 40 links, and a sparse file 10,000 ranges.
+**Cost.** One more dependency. A path has at most 4,096 bytes and 40 links, and an entry's headers 2 MiB.
+
+Another model found that the first fix refused an unnamed root, a sparse file with over 10,000 ranges, and zeros after a gzip stream (`guests/unusual_layers_fail_image_build`). The parser's defaults and the check of the checksum caused that.
 
 **Tests.** `template/layers/tests.rs`, and the cases `guests/newline_in_attribute_fails_image_build`, `guests/symbolic_link_parent_fails_image_build` and `guests/whiteout_below_symbolic_link_is_ignored`.

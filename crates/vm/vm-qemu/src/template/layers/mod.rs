@@ -13,6 +13,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use flate2::bufread::GzDecoder;
 use tar::{Archive, Builder, EntryType, Header};
 
 use self::reader::{Entry, read_entries};
@@ -23,12 +24,31 @@ const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
 /// Linux's `PATH_MAX`.
 const MAX_PATH_BYTES: usize = 4096;
 
+/// The members of a gzip file. Like `gzip`, and unlike `MultiGzDecoder`, it accepts zeros after the last one.
+struct GzipMembers(Option<GzDecoder<BufReader<File>>>);
+
+impl Read for GzipMembers {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = self.0.as_mut().filter(|_| !buffer.is_empty()) {
+            if let count @ 1.. = member.read(buffer)? {
+                return Ok(count);
+            }
+            let file = member.get_mut();
+            while let count @ 1.. = file.fill_buf()?.iter().take_while(|&&byte| byte == 0).count() {
+                file.consume(count);
+            }
+            let has_next_member = !file.fill_buf()?.is_empty();
+            self.0 =
+                self.0.take().filter(|_| has_next_member).map(|it| GzDecoder::new(it.into_inner()));
+        }
+        Ok(0)
+    }
+}
+
 fn open_decompressed(path: &Path) -> io::Result<Box<dyn Read>> {
     let mut file = BufReader::new(File::open(path)?);
     Ok(match file.fill_buf()? {
-        head if head.starts_with(GZIP_MAGIC) => {
-            Box::new(flate2::bufread::MultiGzDecoder::new(file))
-        }
+        head if head.starts_with(GZIP_MAGIC) => Box::new(GzipMembers(Some(GzDecoder::new(file)))),
         head if head.starts_with(ZSTD_MAGIC) => Box::new(zstd::Decoder::with_buffer(file)?),
         _ => Box::new(file),
     })

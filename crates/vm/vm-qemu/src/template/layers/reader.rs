@@ -99,8 +99,14 @@ pub(super) fn read_entries(
     mut layer: impl Read,
     mut visit_entry: impl FnMut(Entry, &mut dyn Read) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut parser =
-        Parser::new(Limits { max_path_len: Some(MAX_PATH_BYTES as u32), ..Limits::default() });
+    let mut parser = Parser::new(Limits {
+        max_path_len: Some(MAX_PATH_BYTES as u32),
+        // `MAX_HEADER_BYTES` bounds them.
+        max_sparse_entries: usize::MAX,
+        ..Limits::default()
+    });
+    // Some tools give the root directory an empty name.
+    parser.set_allow_empty_path(true);
     // The parser refuses a time before 1970. That record is copied unparsed.
     parser.set_ignore_pax_errors(true);
     // The headers of one entry, and no byte of its contents.

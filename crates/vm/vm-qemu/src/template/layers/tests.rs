@@ -257,6 +257,24 @@ fn damaged_layer_is_refused_and_a_missing_end_marker_is_not() {
 }
 
 #[test]
+fn unnamed_root_long_sparse_map_and_padded_gzip_members_are_read() {
+    let mut root = Header::new_ustar();
+    root.set_entry_type(Directory);
+    root.set_size(0);
+    root.set_cksum();
+    let file =
+        encode_sparse_file(&format!("10002\n1\n2\n5\n1\n{}", "8\n0\n".repeat(10_000)), b"abc");
+    let mut layer = Vec::new();
+    for member in [&root.as_bytes()[..], &file] {
+        let mut encoder = flate2::write::GzEncoder::new(&mut layer, Default::default());
+        encoder.write_all(member).and_then(|()| encoder.finish()).unwrap();
+    }
+    layer.extend([0; 10_240]);
+    let entries = read_merged_entries(layer);
+    assert_eq!((&entries[0].1[..], entries.len()), (&b"\0ab\0\0c\0\0"[..], 1));
+}
+
+#[test]
 fn mutated_layers_give_an_archive_or_an_error() {
     let originals = [
         encode_pax_file(&[("SCHILY.xattr.user.a", b"\n"), ("path", b"a/b"), ("size", b"1")], b"x"),
