@@ -1,4 +1,4 @@
-# An import restores a build that was collected after its backup (open)
+# An import restores a build that was collected after its backup
 
 Found by a model that wrote none of the code, on real processes, with imports of a loaded region. **A false alarm, and refused creates.**
 
@@ -8,6 +8,8 @@ selects that build, so each create from the template gets 503. A new build ends 
 **Cause.** `search_store` in `controllers/recovery/importer.rs` does not look up the builds of the backup, and the bucket has no record of a build's removal. `collect_unused_builds` needs the whole log,
 which an imported cluster never has again.
 
-**No fix was tried.** The importer could look up each build's manifest, and unregister one that is missing and that no session or named snapshot uses. That deletes no object, but needs a new command.
+**Fix.** After its search, the importer reads one byte of each build's manifest. `RecordMissingBuilds` unregisters those that are missing, with their tags, unless a session or named snapshot uses them.
+It deletes no object and abandons no upload, so a manifest that is only damaged costs a new build, and a later cell can copy the build again. It needs a backup with rules version 6.
+A build whose collection was interrupted before the delete of its manifest is still restored.
 
-**Test.** The case is expected to fail.
+**Test.** `import_unregisters_a_build_without_a_manifest_unless_it_is_used`, and the case.

@@ -1,4 +1,4 @@
-# A stall of the store postpones the archive's next scrub (open)
+# A stall of the store postpones the archive's next scrub
 
 Found by a model that wrote none of the code, on real processes. **A recovery can need an import.**
 
@@ -8,6 +8,7 @@ and `--restore-cluster` then refuses the archive. Without the stall the leader r
 **Cause.** `scrub_archive` in `controllers/archive/scrub.rs` pauses for 20 times the duration of the last scrub, up to 15 minutes. That is meant to bound the load of a large archive, but it also counts the
 time in which the store did not answer.
 
-**No fix was tried.** The pause could follow from the number of segments and parts that the scrub has read.
+**Fix.** The duration counts only up to what a healthy store needs for the archive: 1 ms for each segment and 100 ms for each part of the base. These are estimates for a remote store, not measurements.
+With 2,048 segments and a base of up to 36 MiB the pause is always a minute. A store that is always slower than that is now read more often than before, but never without a minute's pause.
 
-**Test.** The case is expected to fail.
+**Test.** `slow_store_does_not_postpone_the_next_scrub`, and the case.

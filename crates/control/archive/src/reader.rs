@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sandplane_consensus::{CommittedCommand, FormatError, StateMachine};
@@ -14,6 +15,9 @@ use crate::segment::{Segment, SegmentKind};
 use crate::{Archive, ArchiveEnd, ArchiveError, Base};
 
 pub(crate) const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
+/// What a segment, among concurrent reads, and a part of a base add to a verification on a healthy remote store.
+const SEGMENT_READ_DURATION: Duration = Duration::from_millis(1);
+const PART_READ_DURATION: Duration = Duration::from_millis(100);
 
 /// The result of applying the archive's commands.
 #[derive(Clone, Debug)]
@@ -163,6 +167,14 @@ impl Archive {
             return Err(ArchiveError::BrokenChain { sequence: end.position.sequence });
         }
         Ok(())
+    }
+
+    /// Returns how long [`Self::verify`] takes for `end` if the store is healthy.
+    pub fn estimate_verification_duration(end: &ArchiveEnd) -> Duration {
+        let Some(base) = end.get_newest_base() else { return Duration::ZERO };
+        let segment_count = (end.position.sequence + 1).saturating_sub(base.first_sequence);
+        SEGMENT_READ_DURATION * u32::try_from(segment_count).unwrap_or(u32::MAX)
+            + PART_READ_DURATION * base.part_count
     }
 
     /// Reads every object that a replay from the newest base of `end` needs, and keeps none.

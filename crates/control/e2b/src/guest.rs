@@ -12,12 +12,13 @@ use sandplane_guest_agent::{
 };
 use sandplane_lifecycle::SessionId;
 use sandplane_protocol::ErrorCode;
+use sandplane_protocol::api::Session;
 use sandplane_runtime::{Request, Response};
 
 use crate::Adapter;
 use crate::credentials::{Scope, get_header_text};
 use crate::error::E2bError;
-use crate::forwarding::describe_response;
+use crate::forwarding::{Delivery, create_fence, describe_response};
 use crate::input_stream::{INPUT_STREAM_PATH, allow_pauses};
 use crate::javascript::is_javascript_sdk;
 use crate::reattachment::is_command_stream;
@@ -160,19 +161,24 @@ impl Adapter {
         }
     }
 
+    /// Sends `environment` to the binding of `session`, without a resume. Returns `false` if its host refuses that.
     pub(crate) async fn set_environment(
         &self,
         id: &SessionId,
+        session: &Session,
         environment: &InitRequest,
-    ) -> Result<(), E2bError> {
+    ) -> Result<bool, E2bError> {
         if environment.env_vars.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
+        let Some(binding) = &session.binding else { return Ok(false) };
         let body = serde_json::to_vec(environment).expect("strings are valid JSON");
         let request = http::Request::post("/init").body(body.into()).expect("the URI is valid");
-        let response = self.forward_request(id, "", request).await?;
+        let fence = create_fence(self.client.watch_rollbacks(id), session);
+        let delivery = self.send_request(id, binding, fence, "", request).await?;
+        let Delivery::Answered(response) = delivery else { return Ok(false) };
         if response.status().is_success() {
-            return Ok(());
+            return Ok(true);
         }
         let message = format!("the guest refused envVars: {}", describe_response(response).await);
         Err(ErrorCode::InvalidRequest.with_message(message).into())

@@ -1,6 +1,7 @@
 //! Create, connect, get, set timeout, pause and kill.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::Json;
@@ -8,11 +9,11 @@ use axum::extract::Path;
 use futures::channel::oneshot;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use sandplane_guest_agent::InitRequest;
-use sandplane_lifecycle::{DeadReason, RollbackPolicy, SessionId, SessionState};
+use sandplane_lifecycle::{DeadReason, Epoch, RollbackPolicy, SessionId, SessionState};
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{CreateSession, Expiry, ResumeSession, Session};
 use sandplane_protocol::json::{MAX_JSON_BYTES, parse_json, read_body};
-use sandplane_runtime::Body;
+use sandplane_runtime::{Backoff, Body};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -29,6 +30,10 @@ use crate::sandbox::{
 };
 
 const MAX_TIMEOUT_UPDATE_ATTEMPTS: usize = 8;
+/// With these delays, the attempts outlast a restart of the host agent.
+const MAX_INIT_ATTEMPTS: usize = 16;
+const INITIAL_INIT_DELAY: Duration = Duration::from_millis(40);
+const MAX_INIT_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn read_options<T: DeserializeOwned>(body: Body) -> Result<T, E2bError> {
     Ok(parse_json(&read_body(body, MAX_JSON_BYTES).await?)?)
@@ -238,12 +243,7 @@ impl Adapter {
         let session =
             if is_expiry_unset { self.client.set_expiry(&session, expiry).await? } else { session };
         // The timeout is set last. A late repeat must not resume the sandbox or revert its timeout.
-        if session.idle_timeout_seconds.is_none() {
-            let epoch = match session.state {
-                SessionState::Active => session.epoch,
-                _ => self.resume_session(id).await?.epoch,
-            };
-            self.set_environment(id, environment).await?;
+        if let Some(epoch) = self.initialize_guest(id, session.clone(), environment).await? {
             // Only the guest has the variables, and no rollback may silently drop them.
             if session.rollback_policy == RollbackPolicy::Automatic
                 && !environment.env_vars.is_empty()
@@ -255,6 +255,51 @@ impl Adapter {
                 .await?;
         }
         Ok(self.describe_connection(&session))
+    }
+
+    /// Makes session `id` active, sets `environment` in its guest, and returns that epoch. Returns `None` once another
+    /// request has completed the create. `session` can be stale, so each step is fenced by the epoch that it has read.
+    async fn initialize_guest(
+        &self,
+        id: &SessionId,
+        mut session: Session,
+        environment: &InitRequest,
+    ) -> Result<Option<Epoch>, E2bError> {
+        let mut backoff = Backoff::new(INITIAL_INIT_DELAY, MAX_INIT_DELAY);
+        for _ in 0..MAX_INIT_ATTEMPTS {
+            if session.idle_timeout_seconds.is_some() {
+                return Ok(None);
+            }
+            session = match session.state {
+                SessionState::Active => {
+                    if self.set_environment(id, &session, environment).await? {
+                        return Ok(Some(session.epoch));
+                    }
+                    backoff.wait(&self.runtime).await;
+                    self.find_session(id).await?
+                }
+                // The epoch of a resume in progress also matches the session after a later pause.
+                SessionState::Resuming => {
+                    self.client
+                        .wait_for_session(id, |it| it.state != SessionState::Resuming)
+                        .await?
+                }
+                _ => {
+                    let request =
+                        ResumeSession { epoch: Some(session.epoch), ..Default::default() };
+                    match self.client.resume_session(id, &request).await {
+                        Ok(session) => session,
+                        Err(error) if error.code() == Some(ErrorCode::StaleEpoch) => {
+                            self.find_session(id).await?
+                        }
+                        Err(error) => return Err(self.explain_failure(id, error).await),
+                    }
+                }
+            };
+        }
+        Err(E2bError::GuestUnavailable(format!(
+            "the guest of sandbox {id} was not reached in {MAX_INIT_ATTEMPTS} attempts"
+        )))
     }
 
     /// Creates session `id`, or returns the one that a request with the same options created.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, stream};
 use sandplane_lifecycle::{ClusterId, SnapshotRef, TemplateName};
+use sandplane_runtime::StoreError;
 
 use crate::format::keys::KeySpace;
 use crate::store::requests::Operation;
@@ -36,6 +37,19 @@ impl SnapshotEngine {
     ) -> Result<bool, StallError> {
         let prefix = KeySpace { cluster }.format_upload_prefix(name, upload_id);
         Ok(!Operation::new(&self.shared).list_objects(&prefix).await?.is_empty())
+    }
+
+    /// Returns whether the store has the manifest of `template`. It does not rely on a listing.
+    pub async fn has_template_manifest(&self, template: &SnapshotRef) -> Result<bool, StallError> {
+        let key = self.shared.keys.format_manifest_key(template);
+        let operation = Operation::new(&self.shared);
+        let read = async || match operation.send(self.shared.store.get(&key, Some(0..1))).await {
+            Err(StoreError::NotFound) => Ok(false),
+            // An empty object is damaged, and was not collected.
+            Ok(_) | Err(StoreError::InvalidRange) => Ok(true),
+            Err(error) => Err(error),
+        };
+        operation.retry(&key, read).await
     }
 
     /// Copies the upload `template` from the cluster of `source`, and verifies the copy.

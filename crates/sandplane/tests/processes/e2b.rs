@@ -514,6 +514,36 @@ async fn timeout_of_a_running_sandbox_is_shortened_neither_by_connect_nor_by_a_r
 }
 
 #[tokio::test]
+async fn late_create_does_not_resume_a_sandbox_that_was_completed_and_paused() {
+    for observed_state in ["active", "resuming", "idle"] {
+        let mut adapter = Adapter::start().await;
+        let sandbox = adapter.create_sandbox(json!({})).await;
+        let cluster = json!(adapter.cluster.client.get_cluster().await.unwrap());
+        let resume_count = Arc::new(AtomicUsize::new(0));
+        let counter = resume_count.clone();
+        let resume = async move |body: String| {
+            let epoch = serde_json::from_str::<Value>(&body).unwrap()["epoch"].as_u64();
+            counter.fetch_add(usize::from(epoch.is_none_or(|epoch| epoch == 2)), Ordering::SeqCst);
+            (StatusCode::CONFLICT, Json(json!({ "code": "stale_epoch", "message": "" })))
+        };
+        let create_routes = |mut session: Value| {
+            (session["state"], session["epoch"]) = (json!(observed_state), json!(1));
+            session["idle_timeout_seconds"] = Value::Null;
+            Router::new()
+                .route("/v1/cluster", get(Json(cluster)))
+                .route("/v1/sessions", post(Json(session)))
+                .route("/v1/sessions/{id}/resume", post(resume))
+                .route("/init", post(StatusCode::CONFLICT))
+        };
+        adapter.mock_cluster(&sandbox, json!({ "state": "idle", "epoch": 2 }), create_routes).await;
+        let options = json!({ "templateID": "base", "envVars": { "NAME": "value" } });
+        let reply = adapter.call_api("POST /v2/sandboxes", options).await;
+        assert_eq!(resume_count.load(Ordering::SeqCst), 0, "observed_state = {observed_state}");
+        reply.expect_status(201);
+    }
+}
+
+#[tokio::test]
 async fn guest_request_is_sent_again_only_after_a_refusal_of_its_binding() {
     let mut adapter = Adapter::start().await;
     let sandbox = adapter.create_sandbox(json!({})).await;

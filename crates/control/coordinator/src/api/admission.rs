@@ -39,6 +39,8 @@ const MAX_OPEN_BATCH_ITEMS: usize = 256;
 /// [backlog](crate::backlog), so batches slow down instead of causing refusals.
 const MAX_COMMITTING_BATCH_ITEMS: usize = 64;
 const MAX_CONCURRENT_SCANS: usize = 1;
+/// Each holds a body of up to 1 MiB.
+const MAX_REFUSED_BATCH_READS: usize = 256;
 const ITEM_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A batch request counts as `max_requests` divided by this many waits for the store, in addition to its items.
 const BATCH_STORE_SLOT_DIVISOR: usize = 128;
@@ -93,6 +95,8 @@ pub(crate) struct Admission {
     pub(super) batch_requests: RequestClass,
     pub(super) max_open_batch_items: usize,
     item_permits: Arc<Semaphore>,
+    /// For reading the ids of the refused batches of evictions.
+    pub(super) refused_batch_permits: Semaphore,
     /// For the lists that can scan all sessions.
     pub(super) scan_permits: Arc<Semaphore>,
     /// Reads for keys that the replica does not know. Anybody can cause them.
@@ -128,6 +132,7 @@ impl Admission {
             batch_requests: create_class("batch_request", compute_share(64), "batch requests"),
             max_open_batch_items: compute_share(4).clamp(1, MAX_OPEN_BATCH_ITEMS),
             item_permits: Arc::new(Semaphore::new(MAX_COMMITTING_BATCH_ITEMS)),
+            refused_batch_permits: Semaphore::new(MAX_REFUSED_BATCH_READS),
             scan_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SCANS)),
             key_lookups: create_class("key", compute_share(8), "lookups of unknown keys"),
             batch_refusal_count: get_counter("batch"),

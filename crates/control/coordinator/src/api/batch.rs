@@ -5,24 +5,35 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::middleware::Next;
 use futures::future::{Either, select};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::StatusCode;
-use sandplane_protocol::ApiError;
+use sandplane_lifecycle::SessionId;
 use sandplane_protocol::api::{
     Batch, BatchItem, BatchResults, CreateSession, DeleteItem, DeleteSession, EvictItem,
     ExpectedEpoch, ItemResult, Session,
 };
-use sandplane_protocol::json::{Checked, DeleteQuery, JsonBody};
+use sandplane_protocol::json::{
+    Checked, DeleteQuery, JsonBody, MAX_JSON_BYTES, parse_json, read_body,
+};
+use sandplane_protocol::{ApiError, ErrorCode};
+use sandplane_runtime::{Body, Request, Response};
 
+use super::access::Principal;
 use super::admission::{release_stalled_batch, run_batch_item};
 use super::replies::SessionJson;
-use super::scope::qualify_name;
+use super::scope::{qualify_name, run_as};
 use super::sessions::{create_session, delete_session, evict_session};
+use crate::controllers::expiry::record_failed_request;
 use crate::node::Node;
+
+/// How long the refusal of a batch of evictions waits for its body.
+const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Create up to 1,000 sessions and start their VMs.
 #[utoipa::path(
@@ -73,6 +84,41 @@ pub(super) async fn delete_sessions(
     .await
 }
 
+/// Middleware that restarts the timeouts of the sessions in a batch of evictions that is refused as a whole (R42).
+/// Their ids are only in the body, which the refusal has not parsed.
+pub(super) async fn record_refused_evictions(
+    State(node): State<Arc<Node>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let authentication = request.extensions().get::<Result<Principal, ApiError>>().cloned();
+    let (head, body) = request.into_parts();
+    let body = read_body(body, MAX_JSON_BYTES).boxed().shared();
+    let request = Request::from_parts(head, Body::from_stream(body.clone().into_stream()));
+    let response = next.run(request).await;
+    if let Some(Err(error)) = body.peek() {
+        return Err(error.clone());
+    }
+    if response.extensions().get::<ErrorCode>().is_some_and(|code| code.is_transient())
+        && let Some(Ok(principal)) = authentication
+        && let Ok(_permit) = node.admission.refused_batch_permits.try_acquire()
+        && let Ok(Ok(bytes)) = node.runtime.timeout(REFUSED_BODY_TIMEOUT, body).await
+        && let Ok(batch) = parse_json::<Batch<EvictItem>>(&bytes)
+        && batch.validate().is_ok()
+    {
+        let record_items =
+            async { batch.items.iter().for_each(|item| record_failed_item(&node, &item.id)) };
+        run_as(principal, record_items).await;
+    }
+    Ok(response)
+}
+
+fn record_failed_item(node: &Node, id: &SessionId) {
+    if let Ok(id) = qualify_name(id) {
+        record_failed_request(node, id);
+    }
+}
+
 /// The items share the request's task, and with it the principal.
 async fn run_batch<T: BatchItem, F>(
     node: &Arc<Node>,
@@ -86,7 +132,13 @@ where
     let run_item = |(index, item): (usize, T)| {
         let id = item.get_session_id().clone();
         let response = run_batch_item(node, handle_item(State(node.clone()), item));
-        async move { (index, ItemResult::new(id, response.await)) }
+        async move {
+            let response = response.await;
+            if response.as_ref().is_err_and(|error| error.code.is_transient()) {
+                record_failed_item(node, &id);
+            }
+            (index, ItemResult::new(id, response))
+        }
     };
     let results = stream::iter(batch.items).enumerate().map(run_item);
     let results = results.buffer_unordered(node.admission.max_open_batch_items).collect::<Vec<_>>();

@@ -95,9 +95,14 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .route_layer(admit(Role::Client, &admission.resumes));
     let batch_routes = Router::new()
         .route(CreateSession::PATH, post(batch::create_sessions))
-        .route(EvictItem::PATH, post(batch::evict_sessions))
         .route(DeleteItem::PATH, post(batch::delete_sessions))
         .route_layer(admit(Role::Client, &admission.batch_requests));
+    let batch_routes = batch_routes.route(
+        EvictItem::PATH,
+        post(batch::evict_sessions)
+            .route_layer(admit(Role::Client, &admission.batch_requests))
+            .route_layer(from_fn_with_state(node.clone(), batch::record_refused_evictions)),
+    );
     let client_routes = Router::new()
         .route("/v1/sessions", post(sessions::create_session).get(listing::list_sessions))
         .route("/v1/sessions/{id}", get(sessions::get_session).delete(sessions::delete_session))

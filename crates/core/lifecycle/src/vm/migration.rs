@@ -58,6 +58,9 @@ impl VmMachine {
             if self.is_closed_for_migration() && assignment.intent != crate::Intent::Retire {
                 record_coverage("frozen_migration_aborted");
             }
+            if self.migration.is_some() {
+                self.migration_end = now;
+            }
             // The packs that were verified before a restart stay verified.
             let is_restart = self.is_preparing_migration()
                 && destination.is_some()

@@ -239,6 +239,8 @@ pub struct VmMachine {
     last_activity: Instant,
     /// When the VM last began to run. That follows each freeze, and so each abort of open requests.
     run_start: Instant,
+    /// When its latest migration was aborted or restarted.
+    migration_end: Instant,
     background: BackgroundWork,
 }
 
@@ -281,6 +283,7 @@ impl VmMachine {
             open_stream_count: 0,
             abort_count: 0,
             last_activity: now,
+            migration_end: Instant::default(),
             run_start: now,
             background: BackgroundWork::default(),
         }
@@ -519,7 +522,7 @@ impl VmMachine {
         {
             let is_usable = self.is_running(host) && !self.is_closed_for_migration();
             start = if is_usable {
-                start.max(host.lease.get_contact_start(host.now))
+                start.max(host.lease.get_contact_start(host.now)).max(self.migration_end)
             } else {
                 host.now
             };

@@ -54,7 +54,7 @@ define_kinds! {
     }
     it in Command::Recovery(RecoveryCommand::Recover(it)) => RecoveryStep {
         Begin RecordSnapshots StartAdoption Finish RecordSearch RecordTemplate ApplyHints RecordRegion RecordRemovals
-        RecordCatalogEntry
+        RecordCatalogEntry RecordMissingBuilds
     }
     it in Command::Recovery(RecoveryCommand::Replay(it)) => ReplayStep {
         AppendImage InstallImage StartSurvey RecordEvidence Conclude AdmitHosts AdmitClients AllowRollbacks StartImport
@@ -549,6 +549,7 @@ impl Recorder {
         let sessions = vec![(session(), SearchResult::Unreadable(unreadable))];
         apply_step(self, RecoveryStep::RecordSearch { unix_millis: UNIX_MILLIS, sessions });
         apply_step(self, RecoveryStep::ApplyHints(vec![hint]));
+        apply_step(self, RecoveryStep::RecordMissingBuilds(vec![create_build(1).name]));
         apply_step(self, RecoveryStep::StartAdoption);
         apply_step(self, RecoveryStep::Finish);
         self.apply(RecoveryCommand::RecordManifest(

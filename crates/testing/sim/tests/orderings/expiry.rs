@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use jiff::SignedDuration;
 use sandplane_client::{Client, ClientConfig};
-use sandplane_lifecycle::{RulesVersion, SessionId, SessionState};
-use sandplane_protocol::api::{Expiry, ForkSession, ResumeSession};
+use sandplane_lifecycle::{Epoch, RulesVersion, SessionId, SessionState};
+use sandplane_protocol::api::{EvictItem, Expiry, ForkSession, MigrateSession, ResumeSession};
+use sandplane_protocol::migration::MIGRATION_PATH;
 use sandplane_runtime_sim::MessageAction;
 use sandplane_sim::{ClusterConfig, Node};
 
@@ -276,6 +277,44 @@ fn requests_that_admission_refuses_keep_their_session() {
             script.check_later_expiry(&id, PERIOD * 8 / 10).await;
         });
     }
+}
+
+#[test]
+fn refused_batch_of_evictions_keeps_its_sessions() {
+    let config = ClusterConfig { max_requests: 8, ..create_long_lease_config() };
+    run_script(&config, &["PostponeExpiry", "Expire("], async |script| {
+        let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+        let (mut config, runtime) =
+            (script.cluster.create_client_config(), script.cluster.client_runtime());
+        config.coordinator_urls.truncate(1);
+        let client = Client::new(runtime.clone(), config).unwrap();
+        // The replica admits one batch at a time, and its stale epoch changes nothing.
+        let items = [EvictItem { id: id.clone(), epoch: Epoch(9) }];
+        for _ in 0..2 * PERIOD.as_secs() {
+            join_all((0..16).map(|_| runtime.timeout(PERIOD / 20, client.evict_sessions(&items))))
+                .await;
+            script.sleep(PERIOD / 20).await;
+        }
+        script.check_later_expiry(&id, PERIOD * 8 / 10).await;
+    });
+}
+
+#[test]
+fn migration_that_is_aborted_before_its_last_round_restarts_the_timeout() {
+    let config = ClusterConfig { host_count: 2, ..create_long_lease_config() };
+    run_script(&config, &["Migrate", "Expire("], async |script| {
+        let id = script.create_expiring_session("e", DELETE_ON_TIMEOUT).await;
+        script
+            .cluster
+            .world()
+            .network()
+            .set_filter(|message| (message.path == MIGRATION_PATH).then_some(MessageAction::Drop));
+        let epoch = script.client.get_session(&id).await.unwrap().epoch;
+        let request = MigrateSession { epoch, host: None };
+        script.client.migrate_session(&id, &request).await.unwrap_err();
+        script.clear_filter();
+        script.check_later_expiry(&id, PERIOD * 9 / 10).await;
+    });
 }
 
 #[test]

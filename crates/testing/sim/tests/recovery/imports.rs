@@ -61,6 +61,33 @@ fn import_registers_each_used_build_without_a_tag() {
 }
 
 #[test]
+fn import_unregisters_a_build_without_a_manifest_unless_it_is_used() {
+    for (is_used, expected_upload_ids) in [(false, vec![]), (true, vec![1])] {
+        let list_upload_ids = async |script: &Script| {
+            let (client, store) = (&script.client, script.cluster.store());
+            let template = Some(script.register_template().await.name);
+            if is_used {
+                let request = CreateSession { template, ..CreateSession::new(script.id.clone()) };
+                client.create_session(&request).await.unwrap();
+                script.evict_session().await;
+            }
+            let backup = client.export_backup().await.unwrap();
+            let is_manifest =
+                |key: &String| key.contains("/templates/") && key.ends_with(".manifest");
+            store.remove_object(&script.find_key(is_manifest));
+            script.import_backup(backup).await;
+            wait_for_clients(script).await;
+            let builds = client.list_templates().await.unwrap().into_iter();
+            let upload_ids = Vec::from_iter(builds.map(|build| build.upload_id));
+            let build = client.register_template(&script.upload_template(2).await).await.unwrap();
+            assert_eq!(build.tags.len(), 1);
+            upload_ids
+        };
+        assert_result(None, list_upload_ids, expected_upload_ids);
+    }
+}
+
+#[test]
 fn position_from_before_an_import_does_not_outdate_the_bucket() {
     let is_recovered = async |script: &Script| {
         let (cluster, client) = (&script.cluster, &script.client);

@@ -38,6 +38,26 @@ fn damaged_archive_is_replaced_within_a_minute() {
 }
 
 #[test]
+fn slow_store_does_not_postpone_the_next_scrub() {
+    let is_replayable = async |script: &Script| {
+        let (cluster, model) = (&script.cluster, script.cluster.store().model());
+        script.create_idle_session(1).await;
+        let profile = model.get_profile();
+        script.set_get_latency(4 * SECOND);
+        cluster.world().sleep(80 * SECOND).await;
+        model.set_profile(profile).unwrap();
+        let keys = script.list_segment_keys();
+        cluster.store().damage_object(&keys[keys.len() - 2], ObjectDamage::InvertedByte(20));
+        cluster.world().sleep(65 * SECOND).await;
+        let id = cluster.read_committed_state(|state| state.id().cloned()).unwrap();
+        cluster.restore_backup(create_empty_backup(id));
+        cluster.world().sleep(20 * SECOND).await;
+        script.client.get_session(&script.id).await.is_ok()
+    };
+    assert_result(None, is_replayable, true);
+}
+
+#[test]
 fn backup_records_the_archived_position_without_a_save() {
     let has_position = async |script: &Script| {
         let cluster = &script.cluster;

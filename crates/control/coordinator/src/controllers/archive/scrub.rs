@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use sandplane_archive::{ArchiveEnd, ArchiveError};
+use sandplane_archive::{Archive, ArchiveEnd, ArchiveError};
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::{Archiver, get_known_end};
 
 const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(60);
-/// The pause after a scrub is at least this many times its duration, which bounds its load on the store.
+/// The pause after a scrub is this many times its duration, which bounds its load on the store.
 const PAUSE_FACTOR: u32 = 20;
 const END_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,7 +25,9 @@ impl Archiver<'_> {
                 };
                 let start_time = runtime.now();
                 self.scrub_objects(&end).await;
-                let pause = (runtime.now() - start_time) * PAUSE_FACTOR;
+                // Any time beyond the estimate is a stall of the store or of this replica, and no load.
+                let max_duration = Archive::estimate_verification_duration(&end);
+                let pause = (runtime.now() - start_time).min(max_duration) * PAUSE_FACTOR;
                 runtime.sleep(pause.clamp(MIN_SCRUB_INTERVAL, super::bases::MAX_BASE_AGE)).await;
             }
         };

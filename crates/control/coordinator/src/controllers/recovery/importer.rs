@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use sandplane_lifecycle::{
     ClusterState, HostId, Instant, LeaseState, RecoveryCommand, RecoveryPhase, RecoveryStep,
-    Refusal, ResumeOptions, SearchResult, Session, SessionId, StoreId, TemplateName,
+    Refusal, ResumeOptions, SearchResult, Session, SessionId, SnapshotRef, StoreId, TemplateName,
 };
 use sandplane_protocol::{ApiError, ErrorCode};
 use sandplane_runtime::Backoff;
@@ -135,6 +135,7 @@ pub(super) async fn finish_phase(
                 result => result?,
             }
             search_store(node, engine).await?;
+            record_missing_builds(node, engine).await?;
             RecoveryStep::StartAdoption
         }
         _ => {
@@ -216,6 +217,26 @@ async fn search_store(node: &Node, engine: &SnapshotEngine) -> Result<(), Recove
     record_results(node, results).await?;
     for batch in Vec::from_iter(hints.into_inner().into_values()).chunks(MAX_SESSIONS_PER_COMMAND) {
         node.propose(RecoveryCommand::Recover(RecoveryStep::ApplyHints(batch.to_vec()))).await??;
+    }
+    Ok(())
+}
+
+/// Unregisters the builds that were collected after the backup. The bucket has no record of that.
+async fn record_missing_builds(node: &Node, engine: &SnapshotEngine) -> Result<(), RecoveryError> {
+    if !node.read(ClusterState::has_version6_rules) {
+        return Ok(());
+    }
+    let builds: Vec<_> = node
+        .read(|state| state.templates().map(|it| (it.name.clone(), it.snapshot.clone())).collect());
+    let look_up = async |(name, snapshot): (TemplateName, SnapshotRef)| {
+        Ok::<_, StallError>((!engine.has_template_manifest(&snapshot).await?).then_some(name))
+    };
+    let lookups = stream::iter(builds).map(look_up).buffered(MAX_CONCURRENT_SEARCHES);
+    let names = Vec::from_iter(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    for batch in names.chunks(MAX_REMOVALS_PER_COMMAND) {
+        check_marker(engine).await?;
+        let step = RecoveryStep::RecordMissingBuilds(batch.to_vec());
+        node.propose(RecoveryCommand::Recover(step)).await??;
     }
     Ok(())
 }

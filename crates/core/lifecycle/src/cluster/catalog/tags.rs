@@ -47,8 +47,12 @@ impl ClusterState {
 
     /// Returns the builds that no tag, session or named snapshot uses. It can scan all sessions.
     pub fn list_unused_builds(&self) -> Vec<&Template> {
-        let mut builds: Vec<_> =
-            self.templates().filter(|build| self.list_build_tags(build).is_empty()).collect();
+        let builds = self.templates().filter(|build| self.list_build_tags(build).is_empty());
+        self.exclude_used_builds(builds.collect())
+    }
+
+    /// Returns those of `builds` that no session or named snapshot uses.
+    fn exclude_used_builds<'a>(&self, mut builds: Vec<&'a Template>) -> Vec<&'a Template> {
         if builds.is_empty() {
             return builds;
         }
@@ -239,6 +243,21 @@ impl Transaction<'_> {
                 catalog.base_generation = previous;
             }
             catalog.template_generations.insert(name, catalog.tag_generation);
+        }
+    }
+
+    /// Removes the builds `names` and their tags, except those that a session or named snapshot uses. It abandons no
+    /// upload, so one whose objects are put back or copied again can be registered.
+    pub(crate) fn unregister_missing_builds(&mut self, names: &[TemplateName]) {
+        let builds = self.state.templates().filter(|build| names.contains(&build.name)).collect();
+        for build in Vec::from_iter(self.state.exclude_used_builds(builds).into_iter().cloned()) {
+            let template = build.get_upload().0.clone();
+            let mut tags = self.state.get_tags(&template);
+            tags.retain(|_, name| *name != build.name);
+            self.state.catalog.tags.insert(template.clone(), tags);
+            self.advance_tag_generation(template);
+            self.state.templates.remove(&build.name);
+            self.state.damaged_templates.remove(&build.name);
         }
     }
 

@@ -144,6 +144,9 @@ pub enum RecoveryStep {
     /// Deletes the tenants and revokes the keys that the store records so. Only rules version 6 writes such records.
     #[tag(9)]
     RecordRemovals(Vec<crate::TenantName>, Vec<crate::KeyHash>),
+    /// Unregisters those of some builds without a manifest that nothing uses, after the search. It needs rules version 6.
+    #[tag(21)]
+    RecordMissingBuilds(Vec<crate::TemplateName>),
 }
 
 /// A session's snapshot that a listing of the store showed.
@@ -322,6 +325,13 @@ impl Transaction<'_> {
                 RecoveryStep::RecordCatalogEntry(record),
             ) => {
                 self.recover_catalog_record(*record);
+                phase
+            }
+            (
+                phase @ Some(RecoveryPhase::Reconciling { .. }),
+                RecoveryStep::RecordMissingBuilds(names),
+            ) if self.state.has_version6_rules() => {
+                self.unregister_missing_builds(&names);
                 phase
             }
             (phase @ Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::ApplyHints(hints)) => {
