@@ -15,5 +15,7 @@ A model that wrote none of the code found these in a browser.
 
 The cases `operator/dashboard_hides_missing_capacity` and `operator/dashboard_shows_unknown_figures` show five of them in a browser.
 
-**Limits.** After a measurement, or during an upload, the unsaved age is still the time since the last save: a host cannot date a guest's own writes.
+Another model found that one tenant's resume on a named, drained host then made `fleet status` fail. Such a resume no longer counts (`refused_resume_on_a_named_host_is_no_problem`).
+
+**Limits.** The time of a resume that names its host omits its wait for capacity. After a measurement, or during an upload, the unsaved age is still the time since the last save: a host cannot date a guest's own writes.
 During a rolling upgrade, a replica of 0cb8704b gets no durations from an upgraded one, and marks its figures as incomplete.

@@ -683,3 +683,16 @@ fn migration_keeps_the_age_of_unsaved_work() {
         });
     }
 }
+
+#[test]
+fn refused_resume_on_a_named_host_is_no_problem() {
+    run_cluster_of(2, async |cluster, client, id| {
+        evict_session(client, id).await;
+        drain_host(client).await;
+        let request = ResumeSession { host: Some(cluster.get_host_id(1)), ..Default::default() };
+        let error = client.resume_session(id, &request).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::NoCapacity));
+        cluster.world().sleep(10 * SECOND).await;
+        assert_eq!(list_problem_codes(client).await, [""; 0]);
+    });
+}

@@ -165,7 +165,10 @@ impl ClusterState {
         let mut transaction = Transaction::new(self, index, cause);
         transaction.delays_vms = command.get_archive_wait().delays_vms;
         let resume_call = match &command {
-            Command::Session(SessionCommand::Resume(_, _, fence)) => {
+            // The refusal of a named host says nothing about the fleet's capacity.
+            Command::Session(SessionCommand::Resume(_, options, fence))
+                if options.host.is_none() =>
+            {
                 Some(fence.and_then(|fence| fence.request_id))
             }
             _ => None,
