@@ -1,0 +1,13 @@
+# A session in use can go without the repair of a damaged pack
+
+Open. Found by a model that tested the fixes after 0cb8704b on real processes.
+
+**How it showed.** A resumed VM lacked a page whose pack was damaged in the store and intact in another host's cache. The store was limited to 20 MB/s.
+While a client wrote to the VM, a read of that page was still blocked after 60 s, and the snapshot showed `incomplete`. Without the writes the read returned after 23 s. Release 0cb8704b took 34 and 36 s with them.
+
+**Cause.** Each checkpoint of that VM is an `incomplete` rewrite, and replaces the snapshot that the leader is verifying. `read_with_repairs` asks no host for an object of a replaced snapshot, because the collector may have deleted it.
+The repair therefore needs a verification that ends between two checkpoints.
+
+**Options.** None was built. The leader could also repair an object to which the current saved snapshot refers.
+
+**Test.** The case `data/checkpoints_starve_repair`, an expected failure.
