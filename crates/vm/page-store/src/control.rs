@@ -161,6 +161,7 @@ impl<S: Storage> Control<'_, S> {
         self.require_restored()?;
         if !self.0.run.is_current_run(period) {
             self.0.end_run();
+            self.0.pages.lock().storage.prepare_run();
             self.0.run.start_run(lease, period);
         }
         Ok(self.0.run.get_run_number())

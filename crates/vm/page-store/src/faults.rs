@@ -107,14 +107,24 @@ impl<S: Storage> PageStore<S> {
         entries.iter().map(|entry| entry.fault).filter(|&fault| pages.is_missing(fault)).collect()
     }
 
-    /// Returns whether a missing page blocks `access`.
+    /// Returns whether a missing page or a stall of the storage blocks `access`.
     pub fn is_blocked(&self, access: Access) -> bool {
-        self.lock().find_blocking_page(access).is_some()
+        let pages = self.lock();
+        pages.find_blocking_page(access).is_some()
+            || (access.kind == AccessKind::Write
+                && pages.storage.get_stall_end(access.device).is_some())
+    }
+
+    /// Waits until the storage of `device` is not stalled.
+    pub async fn wait_until_writable(&self, device: Device) {
+        while let Some(stall_end) = self.inspect_storage(|storage| storage.get_stall_end(device)) {
+            stall_end.await;
+        }
     }
 
     /// Waits until no missing page blocks `access`, and raises a fault for the first that does. It ends
     /// with any error of `check`, which is called at the start, after each install and at the end of a
-    /// run. No page becomes missing after the restore.
+    /// run. No page becomes missing after the restore. A write then waits for [`Self::wait_until_writable`].
     pub async fn wait_for_pages<E>(
         &self,
         access: Access,
@@ -124,12 +134,17 @@ impl<S: Storage> PageStore<S> {
         loop {
             let resolved = pin!(self.faults.resolved.notified());
             check()?;
-            let Some(fault) = self.lock().find_blocking_page(access) else { return Ok(()) };
+            let Some(fault) = self.lock().find_blocking_page(access) else { break };
             if guard.as_ref().is_none_or(|guard| guard.fault != fault) {
                 guard = Some(self.faults.raise_fault(fault));
             }
             resolved.await;
         }
+        drop(guard);
+        if access.kind == AccessKind::Write {
+            self.wait_until_writable(access.device).await;
+        }
+        Ok(())
     }
 
     /// Makes each [`Self::wait_for_pages`] check its pages again.

@@ -26,6 +26,6 @@ pub use mapped::WriteLog;
 pub use page_runs::{iterate_page_runs, iterate_subset_runs, read_page_runs};
 pub use run_number::{LatestRun, get_run_number};
 pub use run_state::{DriverInstance, Lease, RunState};
-pub use storage::{Area, LOST_PAGE, Storage};
+pub use storage::{Area, LOST_PAGE, StallEnd, Storage};
 pub use storage_needs::{NeedTracker, is_out_of_space};
 pub use store::{PageStore, validate_geometry};

@@ -1,6 +1,7 @@
 //! What holds the bytes of a page store.
 
 use std::io;
+use std::pin::Pin;
 
 use sandplane_vm::{Device, RoaringBitmap};
 
@@ -40,6 +41,9 @@ impl Area {
 /// The kind of error of a [`Storage`] that has lost a live page, and accepts its repair.
 pub const LOST_PAGE: io::ErrorKind = io::ErrorKind::InvalidData;
 
+/// Completes when a stall of a [`Storage`] has ended.
+pub type StallEnd = Pin<Box<dyn Future<Output = ()> + Send>>;
+
 /// Holds a VM's pages. The store only passes ranges that lie inside the device.
 pub trait Storage: Send {
     /// Fills `buffer` with the bytes that were last written at `offset`, and never with others.
@@ -61,6 +65,13 @@ pub trait Storage: Send {
     /// [`Self::confirm_install`]. A storage whose installs replace bytes has nothing to do.
     fn discard_missing_pages(&mut self, _device: Device, _pages: &RoaringBitmap) -> io::Result<()> {
         Ok(())
+    }
+    /// Called before each run of the VM.
+    fn prepare_run(&mut self) {}
+    /// Returns the end of the present stall of `device`, if any. A write does not block meanwhile, but it takes
+    /// memory, so whatever can wait does that first.
+    fn get_stall_end(&self, _device: Device) -> Option<StallEnd> {
+        None
     }
     /// Called before a change of live pages that a capture may hold. An install is no such change.
     fn record_change(&mut self) {}

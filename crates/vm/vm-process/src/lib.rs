@@ -18,6 +18,7 @@ mod connection;
 mod direct_install;
 mod directory;
 mod driver;
+mod file_writer;
 mod hardware;
 mod identity;
 mod install_mapping;

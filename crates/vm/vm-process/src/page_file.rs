@@ -8,16 +8,19 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use sandplane_vm::{PAGE_BYTES, RoaringBitmap};
 use twox_hash::XxHash3_64;
 
+use crate::file_writer::FileWriter;
 use crate::install_mapping::InstallMapping;
 
 const PAGE: usize = PAGE_BYTES as usize;
 const CHECKSUM_BYTES: usize = 8;
+/// Limit on one job of a [`FileWriter`], which needs a copy of the data.
+const MAX_JOB_BYTES: usize = 256 << 10;
 
 pub(crate) type Checksum = [u8; CHECKSUM_BYTES];
 
@@ -41,6 +44,14 @@ pub(crate) enum PageFileError {
     /// Pages were written, and cannot be verified any more.
     #[error("cannot update the checksums: {0}")]
     ChecksumUpdate(io::Error),
+    /// The file's pages that the write overlaps are undefined until they are written whole.
+    #[error("the file system has not completed a write of {length} bytes in time")]
+    Stalled {
+        /// The length of the prefix that was to be written.
+        length: usize,
+        /// The intended contents of those pages.
+        pages: Vec<u8>,
+    },
 }
 
 pub(crate) struct PageFile {
@@ -49,6 +60,8 @@ pub(crate) struct PageFile {
     pub(crate) checksums: Option<File>,
     /// Only the VM's own view of its live memory can have one.
     pub(crate) mapping: Option<InstallMapping>,
+    /// Makes all changes of `data`, through a second descriptor.
+    writer: Option<(Arc<FileWriter>, Arc<File>)>,
     /// The first failed writeback of `data`, which the kernel reports only once.
     writeback_error: OnceLock<io::Error>,
 }
@@ -80,7 +93,17 @@ pub fn poll_writeback_error(file: &File) -> io::Result<()> {
 
 impl PageFile {
     pub(crate) fn new(data: File, checksums: Option<File>) -> Self {
-        Self { data, checksums, mapping: None, writeback_error: OnceLock::new() }
+        Self { data, checksums, mapping: None, writer: None, writeback_error: OnceLock::new() }
+    }
+
+    /// Makes a later write fail with [`PageFileError::Stalled`] instead of blocking. The file must have checksums.
+    pub(crate) fn set_writer(&mut self, writer: Arc<FileWriter>) -> io::Result<()> {
+        self.writer = Some((writer, Arc::new(self.data.try_clone()?)));
+        Ok(())
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.writer.as_ref().is_some_and(|(writer, _)| writer.is_stalled())
     }
 
     /// Extends the empty file `data` to `length` zeros.
@@ -166,13 +189,19 @@ impl PageFile {
             return Ok(mapping.write_at(&self.data, offset, data)?);
         }
         if self.checksums.is_none() {
-            return Ok(self.write_data(offset, data)?);
+            return self.write_data(offset, data);
         }
         let (start, mut page) = (offset as usize % PAGE, [0; PAGE]);
         if start != 0 || data.len() < PAGE {
             let page_offset = offset - start as u64;
             self.read_at(page_offset, &mut page)?;
-            let length = self.write_data(offset, &data[..data.len().min(PAGE - start)])?;
+            let length = match self.write_data(offset, &data[..data.len().min(PAGE - start)]) {
+                Err(PageFileError::Stalled { length, .. }) => {
+                    page[start..][..length].copy_from_slice(&data[..length]);
+                    return Err(PageFileError::Stalled { length, pages: page.to_vec() });
+                }
+                result => result?,
+            };
             page[start..][..length].copy_from_slice(&data[..length]);
             return self.store_checksums(page_offset, &page).map(|()| length);
         }
@@ -191,26 +220,42 @@ impl PageFile {
         Ok(length)
     }
 
-    /// Sets the file to `length` zeros, and frees its space.
+    /// Sets the file to `length` zeros, and frees its space. After a stall, its pages are undefined until they are
+    /// written whole.
     pub(crate) fn clear(&mut self, length: u64) -> Result<(), PageFileError> {
         if let Some(mapping) = &mut self.mapping {
             let mut pages = RoaringBitmap::new();
             pages.insert_range(0..(length / PAGE as u64) as u32);
             return Ok(mapping.discard_pages(&self.data, &pages)?);
         }
-        self.data.set_len(0)?;
+        self.resize_data(0)?;
         if let Some(checksums) = &self.checksums {
             let mut lengths = [0, get_checksum_offset(length)].into_iter();
             lengths
                 .try_for_each(|it| checksums.set_len(it))
                 .map_err(PageFileError::ChecksumUpdate)?;
         }
-        Ok(self.data.set_len(length)?)
+        Ok(self.resize_data(length)?)
     }
 
-    fn write_data(&self, offset: u64, data: &[u8]) -> io::Result<usize> {
-        match self.data.write_at(data, offset)? {
-            0 => Err(io::ErrorKind::WriteZero.into()),
+    fn resize_data(&self, length: u64) -> io::Result<()> {
+        let Some((writer, file)) = self.writer.clone() else { return self.data.set_len(length) };
+        writer.run_job(move || file.set_len(length)).unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn write_data(&self, offset: u64, data: &[u8]) -> Result<usize, PageFileError> {
+        let result = match self.writer.clone() {
+            None => self.data.write_at(data, offset),
+            Some((writer, file)) => {
+                let data = &data[..data.len().min(MAX_JOB_BYTES)];
+                let copy = data.to_vec();
+                writer.run_job(move || file.write_at(&copy, offset)).ok_or_else(|| {
+                    PageFileError::Stalled { length: data.len(), pages: data.to_vec() }
+                })?
+            }
+        };
+        match result? {
+            0 => Err(io::Error::from(io::ErrorKind::WriteZero).into()),
             written_bytes => Ok(written_bytes),
         }
     }

@@ -132,9 +132,11 @@ async fn apply_command(
             start_restore_control()?.mark_missing(MissingPages { pages, source: payload })?;
         }
         Command::InstallPages(device, pages) => {
+            wait_while_connected(stream, store.wait_until_writable(device)).await?;
             start_control()?.install_pages(device, &pages, &payload)?;
         }
         Command::InstallStagedPages(device, pages) => {
+            wait_while_connected(stream, store.wait_until_writable(device)).await?;
             let data = read_staged_pages(descriptors.pop(), pages.len())
                 .map_err(describe_failure("read staged pages"))?;
             start_control()?.install_pages(device, &pages, &data)?;

@@ -1,9 +1,9 @@
-//! Pages that are kept elsewhere because their file has refused them.
+//! Pages that are kept elsewhere because their file has refused them, or is stalled.
 //!
 //! A monitor writes its guest's changes to the VM's files before a capture. Without this, a full disk
 //! would block the eviction that frees its space.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -56,6 +56,8 @@ pub(super) struct Overflow {
     /// By their offset.
     pages: BTreeMap<u64, Page>,
     kept_bytes: u64,
+    /// The offsets of the kept pages that return to the file after its stall.
+    deferred_offsets: BTreeSet<u64>,
 }
 
 impl Overflow {
@@ -119,7 +121,20 @@ impl Overflow {
         Some(())
     }
 
-    /// Like [`PageFile::write_at`]. Takes a refused page if `limits` allow it.
+    /// Moves the pages of stalled writes to `file`, until that stalls again or refuses one.
+    fn write_deferred_pages(&mut self, file: &mut PageFile) {
+        while let Some(&offset) = self.deferred_offsets.first()
+            && !file.is_stalled()
+            && let Some(Page::Kept(page)) = self.pages.get(&offset)
+            && matches!(file.write_at(offset, &page[..]), Ok(PAGE))
+        {
+            self.pages.remove(&offset);
+            self.deferred_offsets.remove(&offset);
+            self.kept_bytes -= PAGE as u64;
+        }
+    }
+
+    /// Like [`PageFile::write_at`]. Takes a refused page if `limits` allow it, and the pages of any stalled write.
     pub(super) fn write_at(
         &mut self,
         file: &mut PageFile,
@@ -127,6 +142,7 @@ impl Overflow {
         data: &[u8],
         limits: &OverflowLimits,
     ) -> Result<usize, PageFileError> {
+        self.write_deferred_pages(file);
         let start = offset as usize % PAGE;
         let (page_offset, length) = (offset - start as u64, data.len().min(PAGE - start));
         let merge_page = |overflow: &Self, file: &PageFile| {
@@ -162,6 +178,14 @@ impl Overflow {
                 let page = merge_page(self, file)?;
                 self.add_page(page_offset, &page, limits).map(|()| length).ok_or(error.into())
             }
+            Err(PageFileError::Stalled { length, pages }) => {
+                let limits = OverflowLimits { max_bytes: u64::MAX, mirror: None };
+                for (offset, page) in (page_offset..).step_by(PAGE).zip(pages.chunks(PAGE)) {
+                    self.add_page(offset, page, &limits);
+                    self.deferred_offsets.insert(offset);
+                }
+                Ok(length)
+            }
             result => result,
         }
     }
@@ -169,10 +193,14 @@ impl Overflow {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::file_writer::FileWriter;
 
     const LENGTH: usize = 16 * PAGE;
 
@@ -211,6 +239,46 @@ mod tests {
             }
         }
         assert_ne!(refused_count, 0);
+    }
+
+    #[test]
+    fn writes_during_a_stall_are_read_back_and_return_to_the_file_afterwards() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        // Without a timeout most writes stall by themselves, and end at any later time.
+        for timeout in [Duration::ZERO, Duration::from_millis(20)] {
+            let mut file = PageFile::create(tempfile::tempfile().unwrap(), LENGTH as u64).unwrap();
+            let writer = Arc::new(FileWriter::new(timeout));
+            file.set_writer(writer.clone()).unwrap();
+            let (mut overflow, mut expected) = (Overflow::default(), vec![0; LENGTH]);
+            let mut actual = vec![0; LENGTH];
+            for round in 0..20 {
+                futures::executor::block_on(writer.wait_until_idle());
+                let (stall_sender, stall) = mpsc::channel::<()>();
+                let is_stalled = round % 2 == 0;
+                if is_stalled {
+                    assert_eq!(writer.run_job(move || stall.recv()), None);
+                }
+                for _ in 0..20 {
+                    let mut offset = rng.random_range(0..LENGTH);
+                    let end = LENGTH.min(offset + rng.random_range(1..4 * PAGE));
+                    rng.fill(&mut expected[offset..end]);
+                    while offset < end {
+                        let (data, limits) = (&expected[offset..end], OverflowLimits::default());
+                        offset +=
+                            overflow.write_at(&mut file, offset as u64, data, &limits).unwrap();
+                    }
+                    overflow.read_at(&file, 0, &mut actual).unwrap();
+                    assert!(actual == expected);
+                }
+                assert!(!is_stalled || (writer.is_stalled() && !overflow.is_empty()));
+                drop(stall_sender);
+            }
+            futures::executor::block_on(writer.wait_until_idle());
+            file.set_writer(Arc::new(FileWriter::new(Duration::from_secs(600)))).unwrap();
+            overflow.write_deferred_pages(&mut file);
+            file.read_at(0, &mut actual).unwrap();
+            assert!(actual == expected && overflow.is_empty() && overflow.kept_bytes == 0);
+        }
     }
 
     #[test]

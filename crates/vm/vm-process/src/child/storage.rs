@@ -9,12 +9,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
-use sandplane_page_store::{Area, LOST_PAGE, Storage};
+use sandplane_page_store::{Area, LOST_PAGE, StallEnd, Storage};
 use sandplane_vm::{Device, Geometry, RoaringBitmap};
 
 use super::exit_vm_process;
 use super::overflow::{Overflow, OverflowLimits};
 use crate::directory::VmDirectory;
+use crate::file_writer::{FileWriter, WRITE_TIMEOUT};
 use crate::install_mapping::{InstallMapping, install_run};
 use crate::page_file::{PageFile, PageFileError};
 use crate::shared_page::SharedPage;
@@ -41,6 +42,9 @@ pub struct FileStorage {
     /// The monitor's copy of the disk, if it holds all of the guest's pages. A lost page can then be
     /// written again.
     disk_copy: Mutex<Option<Arc<File>>>,
+    /// Writes the disk's files from the VM's first run on. A restore may block, because it can move to another host.
+    disk_writer: Option<Arc<FileWriter>>,
+    memory_backing: MemoryBacking,
     has_failed_read: AtomicBool,
     are_repairs_enabled: bool,
     geometry: Geometry,
@@ -77,6 +81,8 @@ impl FileStorage {
             overflows: Default::default(),
             overflow_user_count: AtomicU32::new(0),
             disk_copy: Mutex::default(),
+            disk_writer: None,
+            memory_backing,
             has_failed_read: AtomicBool::new(false),
             are_repairs_enabled: false,
             geometry,
@@ -184,6 +190,22 @@ impl Storage for FileStorage {
     fn discard_missing_pages(&mut self, device: Device, pages: &RoaringBitmap) -> io::Result<()> {
         let file = &mut self.files[Area::Live(device).index()];
         file.mapping.as_mut().map_or(Ok(()), |mapping| mapping.discard_pages(&file.data, pages))
+    }
+
+    fn prepare_run(&mut self) {
+        // A monitor that writes its own copy of the disk blocks in any case.
+        if self.disk_writer.is_none() && self.memory_backing == MemoryBacking::Anonymous {
+            let writer = self.disk_writer.insert(Arc::new(FileWriter::new(WRITE_TIMEOUT)));
+            for area in [Area::Live(Device::Disk), Area::Preserved(Device::Disk)] {
+                // After a failure, the VM's own thread writes the file.
+                self.files[area.index()].set_writer(writer.clone()).ok();
+            }
+        }
+    }
+
+    fn get_stall_end(&self, device: Device) -> Option<StallEnd> {
+        let writer = self.disk_writer.as_ref().filter(|_| device == Device::Disk)?;
+        writer.is_stalled().then(|| Box::pin(writer.wait_until_idle()) as StallEnd)
     }
 
     fn record_change(&mut self) {
