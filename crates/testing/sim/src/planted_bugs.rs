@@ -95,6 +95,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_swarm("r5_eviction_ignores_activity", P2, "evicted_while_in_use", 1000),
     expect_swarm("r5_precopy_counts_as_final", P3, "unbound_vm_can_run", 1000),
     expect_swarm("r6_applies_outdated_update", P5, "vm_recreated", 1500),
+    expect_test("io_faults_limit_read_backs", IO_TEST),
     expect_test("io_ignores_classes", "data/snapshot/src/io/semaphore.rs"),
     expect_test("io_stopped_vm_keeps_budget", IO_TEST),
     expect_test("io_window_has_no_floor", IO_TEST),

@@ -1,9 +1,10 @@
-//! Admission of bulk reads: the congestion window, applied to two queues.
+//! Admission of bulk reads: the congestion window, applied to three queues.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use sandplane_runtime::{Instant, Runtime};
+use sandplane_testpoint::is_bug_planted;
 
 use super::congestion::{CongestionWindow, MAX_REQUEST_INTERVAL, RESTART_SIZE, ReadSample};
 use super::fault_limit::FaultLimit;
@@ -16,23 +17,26 @@ const UNITS_PER_READ: u64 = 8;
 /// Limit on a queue's pause while slow faults limit the window.
 const MAX_FAULT_PAUSE: Duration = Duration::from_secs(8);
 
-/// The queue in which a bulk read waits. A read never waits for those of the other queue.
+/// The queue in which a bulk read waits. A read never waits for those of another queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BulkQueue {
     /// Predicted pages, and the pages of promoted VMs.
     Elevated,
     /// All other bulk reads.
     Background,
+    /// Read-backs, while slow faults leave their own queue less than one read. Each keeps a VM's slot from the
+    /// resumes for which that limit exists.
+    ReadBack,
 }
 
 impl BulkQueue {
-    const ALL: [Self; 2] = [Self::Elevated, Self::Background];
+    const ALL: [Self; 3] = [Self::Elevated, Self::Background, Self::ReadBack];
 
     /// Returns the multiple of the window that the queue may use.
     fn get_weight(self) -> f64 {
         match self {
             Self::Elevated => 4.0,
-            Self::Background => 1.0,
+            Self::Background | Self::ReadBack => 1.0,
         }
     }
 }
@@ -42,7 +46,7 @@ pub(crate) struct BulkWindow {
     runtime: Runtime,
     range_bytes: u64,
     /// Indexed by [`BulkQueue`].
-    queues: [PrioritySemaphore; 2],
+    queues: [PrioritySemaphore; BulkQueue::ALL.len()],
     state: Mutex<State>,
     /// The earliest start of the next read in [`Self::pace_repeated_fault`].
     next_fault_start: tokio::sync::Mutex<Instant>,
@@ -52,7 +56,7 @@ struct State {
     congestion: CongestionWindow,
     fault_limit: FaultLimit,
     /// The earliest start of each queue's next read.
-    next_starts: [Instant; 2],
+    next_starts: [Instant; BulkQueue::ALL.len()],
     /// Number of [`BulkSlot`]s.
     slot_count: u32,
     /// Number of [`WorkingSetGuard`]s.
@@ -77,7 +81,19 @@ impl State {
     }
 
     fn compute_units(&self, queue: BulkQueue, now: Instant) -> f64 {
-        self.compute_size(now) * queue.get_weight() * UNITS_PER_READ as f64
+        let size = match queue {
+            BulkQueue::ReadBack => self.congestion.get_size().min(1.0),
+            _ => self.compute_size(now),
+        };
+        size * queue.get_weight() * UNITS_PER_READ as f64
+    }
+
+    /// Returns the queue of a read of `class` that would otherwise wait in `queue`.
+    fn select_queue(&self, queue: BulkQueue, class: IoClass, now: Instant) -> BulkQueue {
+        let is_reserved = class == IoClass::ReadBack
+            && self.compute_units(queue, now) < self.compute_units(BulkQueue::ReadBack, now)
+            && !is_bug_planted("io_faults_limit_read_backs");
+        if is_reserved { BulkQueue::ReadBack } else { queue }
     }
 }
 
@@ -138,6 +154,7 @@ impl BulkWindow {
         class: IoClass,
         length: u64,
     ) -> BulkSlot<'_> {
+        let queue = self.state.lock().select_queue(queue, class, self.runtime.now());
         let units = (length * UNITS_PER_READ).div_ceil(2 * self.range_bytes);
         let units = units.clamp(1, UNITS_PER_READ);
         let _permit = self.queues[queue as usize].acquire(class, units).await;
@@ -212,7 +229,8 @@ impl Drop for BulkSlot<'_> {
         let excess = self.units as f64 / state.compute_units(self.queue, now) - 1.0;
         if let Some(started_at) = self.started_at.filter(|_| excess > 0.0) {
             let pause = Duration::try_from_secs_f64((now - started_at).as_secs_f64() * excess);
-            let is_fault_limited = state.compute_size(now) < state.congestion.get_size();
+            let is_fault_limited = self.queue != BulkQueue::ReadBack
+                && state.compute_size(now) < state.congestion.get_size();
             let max_pause = if is_fault_limited { MAX_FAULT_PAUSE } else { MAX_REQUEST_INTERVAL };
             let pause = pause.map_or(max_pause, |pause| pause.min(max_pause));
             let next_start = &mut state.next_starts[self.queue as usize];

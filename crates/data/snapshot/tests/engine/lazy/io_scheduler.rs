@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, select};
-use sandplane_lifecycle::{SnapshotRef, StoreId};
+use sandplane_lifecycle::{ReadBackPlan, SnapshotRef, StoreId};
 use sandplane_runtime::{Runtime, Task};
 use sandplane_runtime_sim::{CpuConfig, MachineConfig, SimStore, StoreConfig};
 use sandplane_testpoint::{Observer, run_with_planted_bug, set_observer};
@@ -337,6 +337,48 @@ fn background_loads_yield_to_faults_on_a_link_of_two_connections_and_still_end()
         let load_time = fleet.measure_time(join_all(loads.into_iter().flatten())).await;
         assert!(load_time < 75 * SECOND, "{load_time:?}");
     });
+}
+
+/// Returns whether a read-back ends in time on one of 16 hosts whose faults fill the link.
+fn is_read_back_finished_beside_slow_faults() -> bool {
+    run_fleet_test(async |fleet| {
+        let hosts = fleet.add_hosts(16);
+        let raise_faults = async |host: &TestHost| {
+            let (_, loader) = host.restore_vm(Duration::ZERO).await;
+            for page in (0..DEVICE_PAGES).step_by(16) {
+                loader.serve_fault(PageFault { device: Device::Disk, page }).await.unwrap();
+            }
+        };
+        join_all(hosts.iter().map(raise_faults)).await;
+        fleet.limit_store(1.0);
+        join_all(hosts.iter().map(raise_faults)).await;
+        let plan = ReadBackPlan {
+            snapshot: fleet.snapshot.clone(),
+            is_final: true,
+            interrupted_upload: None,
+            includes_own_packs: true,
+        };
+        let read_back = pin!(async {
+            let (missing_pages, progress) = Default::default();
+            hosts[0].engine.read_back(&plan, &missing_pages, &progress).await.unwrap();
+        });
+        let faults = pin!(async {
+            loop {
+                join_all(hosts.iter().map(raise_faults)).await;
+            }
+        });
+        // It takes 36 s with its share of the link, and 560 s at the floor of the window.
+        fleet.runtime.timeout(72 * SECOND, select(read_back, faults)).await.is_ok()
+    })
+}
+
+#[test]
+fn read_back_keeps_one_connection_while_slow_faults_limit_the_window() {
+    assert!(is_read_back_finished_beside_slow_faults());
+    assert!(!run_with_planted_bug(
+        "io_faults_limit_read_backs",
+        is_read_back_finished_beside_slow_faults
+    ));
 }
 
 #[test]
