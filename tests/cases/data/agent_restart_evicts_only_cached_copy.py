@@ -58,4 +58,4 @@ def check_restart():
     return figure
 
 
-run_case(check_restart)
+run_case(check_restart, host_options=["evict_on_drain"])

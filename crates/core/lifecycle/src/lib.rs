@@ -86,6 +86,6 @@ pub use timeouts::{
 };
 pub use vm::{
     Action, AdmissionError, CheckpointPolicy, DestroyPermit, DirtySizes, HostView, KeptSnapshot,
-    Observation, ReadBackPlan, ReadBackWork, RequestTicket, UnreportedPlan, UnsavedAges,
-    UploadPlan, UploadPriority, VmEvidence, VmMachine,
+    Observation, ReadBackPlan, ReadBackWork, RequestTicket, RewritePartPlan, UnreportedPlan,
+    UnsavedAges, UploadPlan, UploadPriority, VmEvidence, VmMachine,
 };

@@ -123,6 +123,8 @@ pub(crate) struct VmSlot {
     pub(crate) paging: Mutex<Weak<Paging>>,
     /// The pages that the host's disk has lost, and whose repair has failed.
     pub(crate) unrepairable_pages: Mutex<PageSets>,
+    /// Set between two parts of a rewrite.
+    pub(crate) rewrite_progress: Mutex<Option<crate::vm::paging::RewriteProgress>>,
     /// Signals the VM's task that its next action may have changed.
     pub(crate) task_signal: Notify,
     /// Signals each decision of the VM's task, which may have aborted the open requests.
@@ -327,6 +329,7 @@ impl Host {
             has_store_fault: false.into(),
             paging: Mutex::default(),
             unrepairable_pages: Mutex::default(),
+            rewrite_progress: Mutex::default(),
             task_signal: Notify::new(),
             request_signal: Notify::new(),
             access_sampler: AccessSampler::default(),

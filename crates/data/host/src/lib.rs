@@ -37,6 +37,7 @@ use sandplane_vm::{VmDriver, VmError};
 pub use crate::coordinator::link;
 use crate::coordinator::{foreign_vms, handler, log_position, registration, reporter};
 use crate::host::Host;
+pub use crate::vm::paging::CapturedRewritePart;
 
 /// Default of [`HostConfig::eviction_grace_period`].
 pub const DEFAULT_EVICTION_GRACE_PERIOD: Duration = Duration::from_secs(5);

@@ -36,6 +36,9 @@ pub struct EngineConfig {
     /// A session's working set is not copied while its compaction and earlier copies exceed this
     /// percentage of the pages that it has saved.
     pub copy_percent: u32,
+    /// Uncompressed size of the unchanged pages in the first part of a running VM's rewrite. Later parts have at
+    /// least as many. See `journal/bugs/rewrite-exceeds-max-unsaved-age.md`.
+    pub rewrite_part_bytes: u32,
     /// The order of uploads with equal priority.
     pub upload_order: UploadOrder,
     /// Memory for the page data of all uploads. Their reads of earlier snapshots use a quarter of
@@ -100,6 +103,7 @@ impl Default for EngineConfig {
             working_set_bytes: MAX_WORKING_SET_PACKS as u32 * pack_bytes,
             working_set_slack_bytes: 2 << 20,
             copy_percent: 50,
+            rewrite_part_bytes: 2 << 20,
             upload_order: UploadOrder::default(),
             upload_buffer_bytes: 256 << 20,
             restore_buffer_bytes: 256 << 20,

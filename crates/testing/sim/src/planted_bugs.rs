@@ -236,6 +236,7 @@ const CATALOG: &[PlantedBug] = &[
     expect_test("r23_migration_read_back_suspends_age", UNSAVED_AGE_TEST),
     expect_test("r23_migrations_cancel_checkpoints", UNSAVED_AGE_TEST),
     expect_test("r23_restart_resets_age", UNSAVED_AGE_TEST),
+    expect_test("r23_rewrite_suspends_age", "testing/sim/tests/orderings/rewrite_parts.rs"),
     expect_test("r23_save_waits_for_disk", UNSAVED_AGE_TEST),
     expect_test("r23_signal_restarts_measurement", UNSAVED_AGE_TEST),
     expect_test("r23_upload_ignores_deadline", UNSAVED_AGE_TEST),

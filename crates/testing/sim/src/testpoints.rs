@@ -100,6 +100,10 @@ impl Observer for Testpoints {
             Ok(files) => return self.monitor.observe_erased_files(*files),
             Err(event) => event,
         };
+        let event = match event.downcast::<sandplane_host::CapturedRewritePart>() {
+            Ok(part) => return self.monitor.observe_rewrite_part(*part),
+            Err(event) => event,
+        };
         if let Ok(binding) = event.downcast::<ReturnedBinding>() {
             self.monitor.observe_returned_binding(*binding);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sandplane_lifecycle::CheckpointPolicy;
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{Fault, FaultKind, Node, RunOptions, run_sweep, shrink_faults};
+use sandplane_sim::{Fault, FaultKind, Node, RunOptions, RunReport, run_sweep, shrink_faults};
 use sandplane_throttle::Latency;
 use sandplane_vm_sim::DiskLoss;
 
@@ -29,6 +29,37 @@ fn short_sweep_passes_and_matches_single_runs() {
     }
     assert_ne!(reports[22].trace_hash, reports[23].trace_hash);
     assert_eq!(run_seed(23), reports[23]);
+}
+
+/// The VMs of `swarm` are smaller than the default `rewrite_part_bytes`.
+#[test]
+#[ignore = "runs hundreds of seeds"]
+fn seeds_with_damage_pass_with_rewrites_in_parts() {
+    let has_damage = |plan: &Plan| {
+        let mut kinds = plan.faults.iter().map(|fault| &fault.kind);
+        kinds.any(|kind| matches!(kind, FaultKind::DamagedObjects(..) | FaultKind::DamagedReads(_)))
+    };
+    let plans: Vec<_> = (0..).map(Plan::generate).filter(has_damage).take(600).collect();
+    let run_plan = |index| {
+        let mut plan = plans[index as usize].clone();
+        plan.cluster.engine.rewrite_part_bytes = plan.cluster.page_bytes << (index % 3);
+        RunReport { seed: index, ..plan.run(&RunOptions::default()) }
+    };
+    let (mut split_count, mut failure_count) = (0, 0);
+    let thread_count = NonZeroUsize::new(4).unwrap();
+    let outcome = run_sweep::<()>(0..plans.len() as u64, thread_count, run_plan, |report| {
+        split_count += usize::from(report.coverage.contains_key("rewrite_split"));
+        if let Some(violation) = report.violations.first() {
+            failure_count += 1;
+            println!(
+                "seed {} at index {}: {violation}",
+                plans[report.seed as usize].seed, report.seed
+            );
+        }
+        ControlFlow::Continue(())
+    });
+    println!("{split_count} of {} seeds split a rewrite", plans.len());
+    assert!(outcome.is_continue() && failure_count == 0 && split_count > 0);
 }
 
 #[test]

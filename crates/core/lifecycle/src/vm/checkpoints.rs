@@ -360,7 +360,9 @@ impl VmMachine {
         if policy.precopy_rounds == 0 || self.is_eviction_accepted() || !self.is_running(host) {
             return None;
         }
-        if self.upload.is_some() || self.is_save_unarchived() {
+        // The parts of a rewrite are one round, until one of them fails.
+        let has_next_part = self.is_rewrite_part_due(host) && self.upload_failure_count == 0;
+        if self.upload.is_some() || self.is_save_unarchived() || has_next_part {
             return Some(self.next_upload_action(None, host));
         }
         if self.checkpoints.precopy_count >= policy.precopy_rounds {

@@ -22,6 +22,7 @@ mod events;
 mod migration;
 mod permit;
 mod read_back;
+mod rewrite_parts;
 mod stored;
 mod unreported;
 mod unsavable;
@@ -42,6 +43,8 @@ use self::migration::OutgoingMigration;
 pub use self::permit::DestroyPermit;
 use self::read_back::EndedReadBacks;
 pub use self::read_back::{ReadBackPlan, ReadBackWork};
+pub use self::rewrite_parts::RewritePartPlan;
+use self::rewrite_parts::RewriteParts;
 pub use self::stored::KeptSnapshot;
 pub use self::unreported::UnreportedPlan;
 use self::unreported::UnreportedSaves;
@@ -103,9 +106,14 @@ pub enum Observation {
     Frozen,
     /// `MeasureDirtySizes` ended.
     DirtySizes(DirtySizes),
+    /// The capture of `Upload` is for a part of a rewrite. `Captured` follows.
+    RewritePartCaptured {
+        /// Whether it leaves no readable page to a further part.
+        is_last: bool,
+    },
     /// `Upload` has captured the VM, and continues.
     Captured {
-        /// Whether the capture omits pages that are not zero.
+        /// Whether the capture omits pages that are not zero, and that no earlier part of its rewrite holds.
         is_incremental: bool,
     },
     /// `Upload` stored the whole snapshot.
@@ -220,6 +228,7 @@ pub struct VmMachine {
     unreadable_captures: UnreadableCaptures,
     unreported: UnreportedSaves,
     damage: Damage,
+    rewrite_parts: RewriteParts,
     ended_read_backs: EndedReadBacks,
     deferred_drain: Option<DeferredDrain>,
     /// Since when the assignment has requested a departure.
@@ -271,6 +280,7 @@ impl VmMachine {
             unreadable_captures: UnreadableCaptures::default(),
             unreported: UnreportedSaves::default(),
             damage: Damage::None,
+            rewrite_parts: RewriteParts::default(),
             ended_read_backs: EndedReadBacks::default(),
             deferred_drain: None,
             departure_start: None,
@@ -426,6 +436,7 @@ impl VmMachine {
                 self.set_run_state(RunState::Frozen);
             }
             Observation::DirtySizes(sizes) => self.checkpoints.record_measurement(sizes, now),
+            Observation::RewritePartCaptured { is_last } => self.record_rewrite_part(is_last),
             Observation::Captured { is_incremental } => self.record_capture(is_incremental),
             Observation::Uploaded(manifest) => {
                 self.background.is_persisted_upload_stale = true;

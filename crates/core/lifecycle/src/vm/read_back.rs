@@ -78,6 +78,7 @@ impl VmMachine {
             || self.migration.is_some()
             || self.intent() == Some(Intent::Retire)
             || self.upload.as_ref().is_some_and(|upload| upload.basis == SnapshotBasis::Partial)
+            || self.rewrite_parts.is_unfinished()
     }
 
     /// The read-back of a former parent continues: its successor inherits the packs that it is reading.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sandplane_testpoint::{is_bug_planted, record_coverage};
 
-use super::{Action, DirtySizes, HostView, Process, RunState, VmMachine};
+use super::{Action, DirtySizes, HostView, Process, RewritePartPlan, RunState, VmMachine};
 use crate::{Assignment, Instant, Intent, LogIndex, ManifestDigest, SnapshotBasis, SnapshotId};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -56,6 +56,8 @@ pub struct UploadPlan {
     pub delay: Duration,
     /// Whether to load every missing page that can be read, and then to store all that the VM holds.
     pub is_rewrite: bool,
+    /// Set if the rewrite may take several uploads.
+    pub rewrite_part: Option<RewritePartPlan>,
     /// Whether an interrupted upload may have stored packs that this one can use.
     pub reuse_stored_packs: bool,
 }
@@ -117,6 +119,7 @@ impl VmMachine {
             }
             None if self.is_eviction_accepted()
                 || self.migration.is_some()
+                || self.is_rewrite_part_due(host)
                 || assignment.pending_checkpoint.is_some() =>
             {
                 self.start_upload(assignment, host)
@@ -141,7 +144,10 @@ impl VmMachine {
 
     /// Returns whether the next upload for `assignment` must be a rewrite.
     pub fn is_rewrite_required(&self, assignment: &Assignment) -> bool {
-        assignment.is_rewrite_required || self.damage != Damage::None || self.is_parent_untracked
+        assignment.is_rewrite_required
+            || self.damage != Damage::None
+            || self.is_parent_untracked
+            || self.rewrite_parts.is_unfinished()
     }
 
     /// Returns an id that no upload of the VM exceeds, and that each later upload does.
@@ -166,9 +172,17 @@ impl VmMachine {
             is_from_earlier_eviction_epoch: false,
             manifest: None,
         });
+        let rewrite_part = self.plan_rewrite_part(id, is_rewrite, host);
         let delay = self.get_upload_delay();
         let reuse_stored_packs = self.may_have_unrecorded_packs;
-        Action::Upload(UploadPlan { id, assignment, delay, is_rewrite, reuse_stored_packs })
+        Action::Upload(UploadPlan {
+            id,
+            assignment,
+            delay,
+            is_rewrite,
+            rewrite_part,
+            reuse_stored_packs,
+        })
     }
 
     fn get_upload_delay(&self) -> Duration {
@@ -190,6 +204,7 @@ impl VmMachine {
         if let Some(upload) = &mut self.upload
             && upload.basis == SnapshotBasis::Partial
             && is_complete
+            && !self.rewrite_parts.has_next_part()
         {
             upload.basis = SnapshotBasis::Full;
         }
@@ -207,6 +222,7 @@ impl VmMachine {
             return;
         }
         record_coverage("host_found_damage");
+        self.restart_rewrite();
         self.damage = match self.assignment() {
             Some(assignment) if assignment.is_rewrite_required => Damage::Reported,
             _ => Damage::Unreported,
@@ -224,6 +240,7 @@ impl VmMachine {
         };
         (self.may_have_unrecorded_packs, self.is_parent_untracked) = (false, false);
         self.checkpoints.record_save();
+        self.rewrite_parts.record_save();
         if upload.basis == SnapshotBasis::Full {
             self.damage = Damage::None;
         }

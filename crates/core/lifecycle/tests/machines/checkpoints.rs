@@ -197,6 +197,27 @@ fn precopy_ends_when_the_remainder_is_small_or_does_not_halve() {
 }
 
 #[test]
+fn parts_of_a_rewrite_are_one_precopy_round_until_one_fails() {
+    let mut agent = start_draining_agent();
+    agent.view.checkpoints.max_unsaved_age = 30 * SECOND;
+    agent.observe(Observation::DamageFound);
+    let mut action = agent.measure_sizes(1000, 1000);
+    for _ in 0..=POLICY.precopy_rounds {
+        let Action::Upload(plan) = &action else { panic!("{action:?}") };
+        assert_eq!(plan.rewrite_part.map(|part| part.first_id.sequence), Some(1));
+        agent.observe(Observation::RewritePartCaptured { is_last: false });
+        agent.finish_upload(&action);
+        assert_eq!(agent.cluster.get_session().saved().unwrap().integrity, Integrity::Incomplete);
+        action = agent.next_action();
+    }
+    agent.observe(Observation::UploadFailed);
+    assert_eq!(agent.measure_sizes(1000, 1000), Action::Freeze);
+    agent.observe(Observation::Frozen);
+    let Action::Upload(plan) = agent.next_action() else { panic!("expected an upload") };
+    assert!(plan.is_rewrite && plan.rewrite_part.is_none());
+}
+
+#[test]
 fn evict_call_ends_the_precopy_and_makes_its_upload_urgent() {
     let mut agent = start_draining_agent();
     let precopy = agent.measure_sizes(1000, 1000);

@@ -15,7 +15,7 @@ use sandplane_vm::{Vm, VmError};
 
 use crate::host::{Host, VmSlot};
 use crate::vm::access_sampler::create_hint;
-use crate::vm::paging::MissingPageSupply;
+use crate::vm::paging::{MissingPageSupply, RewriteStep, prepare_rewrite_step};
 
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -112,22 +112,30 @@ async fn capture_and_upload(
     plan: &UploadPlan,
 ) -> Result<ManifestDigest, UploadError> {
     let UploadPlan { id, ref assignment, is_rewrite, reuse_stored_packs, .. } = *plan;
-    let supply = match select(pin!(prepare_capture(host, slot, vm, plan)), vm.wait_for_exit()).await
-    {
-        Either::Left((supply, _)) => supply,
+    let step = match select(pin!(prepare_capture(host, slot, vm, plan)), vm.wait_for_exit()).await {
+        Either::Left((step, _)) => step,
         Either::Right(_) => return Err(UploadError::Capture(VmError::Exited)),
     };
-    let capture =
-        vm.capture(id, assignment.saved_id(), is_rewrite && supply.requires_full_capture());
-    let capture = capture.await;
+    let is_full = matches!(&step, RewriteStep::Whole(supply) if supply.requires_full_capture());
+    let capture = vm.capture(id, assignment.saved_id(), is_rewrite && is_full).await;
     if matches!(capture, Err(VmError::Failed(_))) {
         host.observe(slot, Observation::CaptureFailed);
     }
     let capture = capture.map_err(UploadError::Capture)?;
-    let unrepairable_pages = slot.unrepairable_pages.lock().clone();
-    let (capture, rewrite) = supply.complete_capture(&host.engine, capture, &unrepairable_pages);
-    let is_incremental = capture.info().is_incremental;
-    if is_rewrite && is_incremental {
+    let ((capture, rewrite, is_incremental), part) = match step {
+        RewriteStep::Whole(supply) => {
+            let unrepairable_pages = slot.unrepairable_pages.lock().clone();
+            let (capture, rewrite) =
+                supply.complete_capture(&host.engine, capture, &unrepairable_pages);
+            let is_incremental = capture.info().is_incremental;
+            ((capture, rewrite, is_incremental), None)
+        }
+        RewriteStep::Part(mut part) => {
+            let result = part.complete_capture(host, slot, vm, id, capture).await;
+            (result.map_err(UploadError::Capture)?, Some(part))
+        }
+    };
+    if is_rewrite && is_incremental && !part.as_ref().is_some_and(|part| part.has_next_part()) {
         tracing::error!(vm = %slot.key, snapshot = %id, "the snapshot inherits pages that this host cannot read");
     }
     host.observe(slot, Observation::Captured { is_incremental });
@@ -146,7 +154,12 @@ async fn capture_and_upload(
             host.observe(slot, Observation::CaptureUnreadable);
             Err(UploadError::Capture(error))
         }
-        Either::Right((result, _)) => Ok(result?.manifest),
+        Either::Right((result, _)) => {
+            let manifest = result?.manifest;
+            *slot.rewrite_progress.lock() =
+                part.and_then(|it| it.finish_upload(host.runtime.now()));
+            Ok(manifest)
+        }
     }
 }
 
@@ -177,16 +190,22 @@ async fn wait_for_replaceable_capture(slot: &VmSlot) -> VmError {
     }
 }
 
-/// Waits for `plan.delay`, and reads the missing pages if `plan` is a rewrite.
+/// Waits for `plan.delay`, and reads the missing pages if `plan` is a rewrite in one upload.
 async fn prepare_capture(
     host: &Host,
     slot: &VmSlot,
     vm: &dyn Vm,
     plan: &UploadPlan,
-) -> MissingPageSupply {
+) -> RewriteStep {
     slot.upload_handle.reset_progress(0);
+    let progress = slot.rewrite_progress.lock().take().filter(|_| plan.rewrite_part.is_some());
     if !plan.delay.is_zero() {
         host.runtime.sleep(plan.delay).await;
+    }
+    if let Some(part) = plan.rewrite_part
+        && let Some(step) = prepare_rewrite_step(host, slot, &plan.assignment, part, progress).await
+    {
+        return step;
     }
     let mut supply = MissingPageSupply::default();
     if plan.is_rewrite {
@@ -200,5 +219,5 @@ async fn prepare_capture(
             supply.locate_unrepairable_pages(&host.engine, parent, vm.geometry(), pages).await.ok();
         }
     }
-    supply
+    RewriteStep::Whole(supply)
 }

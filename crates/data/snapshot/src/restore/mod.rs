@@ -172,6 +172,16 @@ impl SnapshotEngine {
         self.read_page_source(snapshot, None).await
     }
 
+    /// Like [`Self::open_page_source`], for an upload: it waits for a store outage, and not for a stalled cache.
+    pub async fn open_rewrite_source(
+        &self,
+        snapshot: &SnapshotRef,
+    ) -> Result<Arc<PageSource>, RestoreError> {
+        let operation = Operation::for_upload(&self.shared).with_cache();
+        let (manifest, _) = operation.read_source_manifest(snapshot, None).await?;
+        operation.create_page_source(snapshot, &manifest, None).await.map(Arc::new)
+    }
+
     async fn read_page_source(
         &self,
         snapshot: &SnapshotRef,

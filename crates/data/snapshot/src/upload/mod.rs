@@ -367,9 +367,14 @@ impl Upload<'_> {
             if self.is_unrecorded(&source.writer) {
                 return report_loss(&key);
             }
-            if self.rewrite.is_none() {
-                let cause = "it is missing or truncated";
-                return Err(RestoreError::from_corruption(&source.writer, &key, cause).into());
+            let error =
+                RestoreError::from_corruption(&source.writer, &key, "it is missing or truncated");
+            match &self.rewrite {
+                None => return Err(error.into()),
+                Some(rewrite) if rewrite.has_part(&source.writer) => {
+                    return Err(AttemptError::Fatal(UploadError::ParentCorrupt(error.to_string())));
+                }
+                Some(_) => {}
             }
         }
         Ok(())

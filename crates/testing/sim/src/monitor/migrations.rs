@@ -94,6 +94,7 @@ impl Monitor {
         {
             let source = truth.vms.get(&vms.source).and_then(|vm| vm.process.as_ref());
             truth.migration.start = source.map(|process| CaptureTruth {
+                rewrite_part: None,
                 time: self.world.now(),
                 missing_pages: process.get_missing_pages(),
                 lost_pages: process.get_lost_pages(),

@@ -40,6 +40,7 @@ pub(crate) struct CaptureTruth {
     pub(crate) lost_pages: PageSets,
     /// The objects that the saved snapshot needed.
     pub(crate) parent_keys: Arc<BTreeSet<String>>,
+    pub(crate) rewrite_part: Option<sandplane_host::CapturedRewritePart>,
 }
 
 /// The PUTs of the snapshots of one host's VMs.

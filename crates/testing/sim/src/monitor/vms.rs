@@ -192,6 +192,7 @@ impl Monitor {
                     missing_pages: process.get_missing_pages(),
                     lost_pages: process.get_lost_pages(),
                     parent_keys: saved.map(|saved| saved.keys.clone()).unwrap_or_default(),
+                    rewrite_part: None,
                 };
                 vm.captures.retain(|id, _| saved.is_none_or(|saved| *id >= saved.id));
                 vm.captures.insert(id, capture);

@@ -26,6 +26,7 @@ mod pressure;
 mod quorum;
 mod refusals;
 mod restarts;
+mod rewrite_parts;
 mod saving;
 mod script;
 mod sizes;

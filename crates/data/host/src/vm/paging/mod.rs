@@ -5,6 +5,7 @@
 
 mod faults;
 mod rewrite;
+mod rewrite_parts;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ use sandplane_vm::{Geometry, PageSets, Pager, Vm, VmError};
 use tokio::sync::{Notify, OnceCell};
 
 pub(crate) use self::rewrite::MissingPageSupply;
+pub use self::rewrite_parts::CapturedRewritePart;
+pub(crate) use self::rewrite_parts::{RewriteProgress, RewriteStep, prepare_rewrite_step};
 use crate::host::{Host, VmSlot};
 use crate::metrics::restores::RestorePhase;
 use crate::vm::cache_pins::pin_rewrite_sources;

@@ -21,18 +21,18 @@ use super::{INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, Paging};
 #[derive(Default)]
 pub(crate) struct MissingPageSupply {
     /// The pages that were read from each source, and not installed.
-    readable_parts: Vec<(Arc<PageSource>, PageSets)>,
+    pub(super) readable_parts: Vec<(Arc<PageSource>, PageSets)>,
     /// The source from which the pages that cannot be read are inherited, if there are any.
-    inherited_source: Option<Arc<PageSource>>,
+    pub(super) inherited_source: Option<Arc<PageSource>>,
     /// The lost pages that are not read from the VM unless the guest has changed them, if any.
     unrepairable_pages: Option<PageSets>,
 }
 
-fn count_pages(pages: &PageSets) -> u64 {
+pub(super) fn count_pages(pages: &PageSets) -> u64 {
     pages.iter().map(RoaringBitmap::len).sum()
 }
 
-fn subtract_pages(first: &PageSets, second: &PageSets) -> PageSets {
+pub(super) fn subtract_pages(first: &PageSets, second: &PageSets) -> PageSets {
     [0, 1].map(|index| &first[index] - &second[index])
 }
 
@@ -148,7 +148,7 @@ impl MissingPageSupply {
         let Self { readable_parts: mut parts, inherited_source: page_source, unrepairable_pages } =
             self;
         if parts.is_empty() || !capture.info().is_incremental {
-            return (capture, Rewrite { page_source });
+            return (capture, Rewrite { page_source, first_writer: None });
         }
         let mut info = capture.info().clone();
         if let Some(pages) = unrepairable_pages {
@@ -163,16 +163,16 @@ impl MissingPageSupply {
         }
         info.is_incremental = page_source.is_some();
         let capture = CompletedCapture { engine: engine.clone(), capture, parts, info };
-        (Arc::new(capture), Rewrite { page_source })
+        (Arc::new(capture), Rewrite { page_source, first_writer: None })
     }
 }
 
 /// A VM's capture, and the stored pages that the VM lacks.
-struct CompletedCapture {
-    engine: SnapshotEngine,
-    capture: Arc<dyn Capture>,
-    parts: Vec<(Arc<PageSource>, PageSets)>,
-    info: CaptureInfo,
+pub(super) struct CompletedCapture {
+    pub(super) engine: SnapshotEngine,
+    pub(super) capture: Arc<dyn Capture>,
+    pub(super) parts: Vec<(Arc<PageSource>, PageSets)>,
+    pub(super) info: CaptureInfo,
 }
 
 #[async_trait]

@@ -24,7 +24,7 @@ impl LazyFixture {
         info.is_incremental = missing_pages.iter().any(|pages| !pages.is_empty());
         let mut request = self.session.create_request(false);
         request.capture = capture;
-        let rewrite = Some(Rewrite { page_source: Some(loader.get_source()) });
+        let rewrite = Some(Rewrite { page_source: Some(loader.get_source()), first_writer: None });
         let options = UploadOptions { rewrite, ..UploadOptions::default() };
         let snapshot = self.fixture.engine.upload_with_options(request, options).await.unwrap();
         self.session.record_snapshot(snapshot);
