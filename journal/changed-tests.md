@@ -98,3 +98,5 @@ The detailed `fleet-roll` with seed 1 measures a `changing_resume_p50_seconds` o
 | `swarm`: `not_recovered`, `unbound_vm_can_run` and `answered_writes_not_saved` | [Three false alarms](bugs/swarm-seeds-of-the-final-code.md) | The product was right in each seed | Each exempts one state |
 | `overview_reports_a_dead_host_until_it_is_drained` | Expects `no_ready_host` while its only host is drained, and no problem after an undrain | It expected no problem, which was [the bug](bugs/dashboard-hides-missing-capacity.md) | Stricter |
 | `swarm`: `session_not_expired` | A session whose retention [follows a recounted timeout](bugs/capacity-pressure-starts-retention.md) has 16 s more, the longest such timeout | Its retention now starts that much later | All other sessions keep their deadline, and the monitor now forbids the earlier deletion. No other model has checked this change. |
+| `swarm`: `good_copy_not_saved` and `damage_not_reported`, for a recorded rewrite | Of a [rewrite in parts](bugs/rewrite-exceeds-max-unsaved-age.md), only the last part must hold all pages, and it may inherit inverted bytes in the packs of earlier parts | R22 now allows several snapshots | **Weaker for such rewrites only**; the VMs of `swarm` are too small for one. No earlier part may be `intact` with damage, and the checks of an eviction and a rollback are unchanged. No other model has checked this. |
+| `data/agent_restart_evicts_only_cached_copy` | Its drain evicts | If the repair ended first, the drain migrated the VM, and the case ended with a setup error | As strict |
