@@ -275,6 +275,18 @@ fn retention_follows_the_timeout_unless_that_has_ended_or_is_cancelled() {
 }
 
 #[test]
+fn timeout_starts_again_when_it_begins_to_delete() {
+    for former_policy in [ExpiryPolicy::default(), RETENTION] {
+        let mut fixture = Fixture::with_active_session();
+        fixture.set_expiry(former_policy);
+        let resume_index = fixture.get_assignment("a").resume_index;
+        fixture.set_expiry(DELETE_ON_TIMEOUT);
+        fixture.report("a", VmEvent::Idle { resume_index });
+        assert_eq!(fixture.get_session().state(), SessionState::Active, "{former_policy:?}");
+    }
+}
+
+#[test]
 fn short_retention_does_not_end_a_timeout_that_a_leader_counts() {
     let mut fixture = Fixture::with_active_session();
     fixture.set_expiry(ExpiryPolicy { deletes_on_timeout: true, ..RETENTION });

@@ -297,6 +297,7 @@ impl Transaction<'_> {
             session.check_not_dead()?;
             let current = session.expiry_generation();
             if current == expected {
+                let had_deleting_timeout = session.has_deleting_timeout();
                 let expiry = &mut session.extension_mut().expiry;
                 (expiry.policy, expiry.generation) = (policy, current.next());
                 if !policy.deletes_on_timeout {
@@ -306,6 +307,10 @@ impl Transaction<'_> {
                     expiry.timeout_stage = TimeoutStage::Off;
                 }
                 transaction.arm_timeout(session);
+                // Until now, checkpoints and refused requests have not restarted the host's count.
+                if session.has_deleting_timeout() && !had_deleting_timeout {
+                    transaction.restart_vm_timeout(session);
+                }
                 transaction.restart_expiry(session);
             } else if !current.follows(expected) || session.expiry_policy() != policy {
                 return Err(Refusal::StaleGeneration { expected, current });
