@@ -12,13 +12,13 @@ The saved manifest shows which pages are left. Damage that the host finds meanwh
 
 | Alternative, not built | Why not |
 |---|---|
-| Load in the background, then rewrite at once | The upload alone takes 32 s in the case |
+| Load in the background, then rewrite at once | The upload alone needs 33 s at the rate of the case |
 | Interrupt the rewrite for each checkpoint, and reuse its packs | The checkpoint's record makes those packs collectable, and reuse downloads them |
 | Report the last part as `incomplete` too, and let the verification clear it | Each checkpoint restarts the verification, so a slow one would never end |
 
 The first version counted all parts as one round of a drain's pre-copy, also if they failed. `disk/lost_unsaved_page_with_damaged_copy_blocks_drain` then never ended.
 
-**Cost.** Each part stores the changed pages again, commits a record and requests a verification. The session shows `incomplete` until the last.
+**Cost.** Each part stores the changed pages again, commits a record and requests a verification. The session shows `incomplete` until the last. The case's rewrite ends after 52 s, beside its loads and verifications.
 
 **Limits.** The last part lists the earlier packs and does not read them, as no rewrite reads its own. So it also clears a `corrupt` verdict about inverted bytes in one of them, until the next read.
 A rewrite that starts while the VM is frozen or migrating, has a lost page, or cannot read its parent's manifest is still one upload, also if the VM serves meanwhile.
