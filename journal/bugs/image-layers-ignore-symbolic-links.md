@@ -17,7 +17,7 @@ of 8 GiB, and sparse files. Each path's parents are resolved in the merged tree 
 Whiteouts apply only to lower layers, so all of a layer's come first, whatever their position. Resolving them in order would let `d -> e` and then `d/.wh.f` delete `e/f`.
 Resolving them in the lower tree alone would let an opaque directory that replaces a link empty the link's target. So a whiteout follows only the links that its layer keeps.
 
-**Cost.** One more dependency. A path has at most 4,096 bytes and 40 links, and an entry's headers 2 MiB.
+**Cost.** One more dependency. A path has at most 4,096 bytes and 40 links, and an entry's headers 2 MiB. Because each layer is read to its end, a build now refuses zeros after a zstd stream, and other trailing bytes after a gzip stream.
 
 Another model found that the first fix refused an unnamed root, a sparse file with over 10,000 ranges, and zeros after a gzip stream (`guests/unusual_layers_fail_image_build`). The parser's defaults and the check of the checksum caused that.
 

@@ -8,6 +8,6 @@ Once the first adapter continued, it resumed the sandbox, and `on_timeout="kill"
 **Cause:** `create_configured_session` decided from its last reply that the create was incomplete. `set_environment` then used `forward_request`, which resumes any sandbox without a binding.
 
 **Fix:** `initialize_guest` sends `/init` only to the binding of a session that it has read as incomplete, and resumes such a session only at the epoch that it has read. After a refusal it reads again.
-It waits for a resume in progress instead of joining it, because that epoch outlasts a later pause. An `unreachable` session also keeps its epoch if its host returns, so a resume that was decided in that state is not fenced against a pause.
+It waits for a resume in progress instead of joining it, because that epoch outlasts a later pause. The return of an `unreachable` session's host raises the epoch, so a resume that was decided in that state is fenced: on real processes, one that a proxy held until after the pause left the sandbox paused.
 
 **Test:** `late_create_does_not_resume_a_sandbox_that_was_completed_and_paused`, and the case `e2b/late_create_resumes_paused_sandbox`.
