@@ -41,12 +41,14 @@ def check_lost_writes():
     session = create_session_on_first_host(cluster, "busy", blocks[0], **fields)
     writer = CounterWriter(cluster, session)
     cluster.checkpoint_session("busy")
+    # During the stall, list_vms also returns the process that ends it.
+    pids = [host.process.pid, *host.list_vms()]
     with stall_disk(host):
         time.sleep(1)
         disk_writer = start_task(write_disk_blocks, cluster, session, [] if IS_CONTROL else blocks[1:])
         time.sleep(STALL_SECONDS)
         kill_time = time.monotonic()
-        for pid in [host.process.pid, *host.list_vms()]:
+        for pid in pids:
             send_signal(pid, signal.SIGKILL)
     writer.stop_writes()
     expected_block = disk_writer.result() or blocks[0]
