@@ -4,7 +4,6 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 
 | Subject | Gap |
 |---|---|
-| Keys | If a running cluster gives up a bucket, the records of the revocations in it are not written again, so a later import of an earlier backup may lack them. So may the import that follows a lost log before rules version 6. |
 | Unsaved work | A host stores no unreported snapshot after a rewrite that lacks pages, or between the parts of one. A VM that returns during the rewrite of its eviction is not saved until that ends. A recovery that loses the record of a checkpoint cannot use the unreported snapshots on top of it. Under a frozen file system, eager QEMU guests that write to their disks stop saving. A partition that begins just before a migration's last round still freezes its source. |
 | Placement | If the hosts have memory but no disk space, each placement that fails examines all of them. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. |

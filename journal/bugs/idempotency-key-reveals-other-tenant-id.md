@@ -12,3 +12,6 @@ Tokens still protect commands, files and all other ports.
 **Options,** of which none was built: adding the tenant's name to the hash would pass the case, but anyone could still compute the id. A secret is needed,
 and each that an adapter has can be rotated, after which [a repeat creates a second sandbox](key-rotation-duplicates-sandbox.md). A fix needs
 a permanent secret for each tenant that all cells share.
+
+That secret would be a new command, a copy between cells and a record in the store, since an import of an earlier backup must not replace it.
+A random id with the key in its metadata needs no secret, but each create would list all sessions, and concurrent repeats would create two.

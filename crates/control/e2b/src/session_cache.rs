@@ -46,9 +46,7 @@ impl SessionCache {
             let next_key = entries.range(&key..).next().map(|(key, _)| key.clone());
             next_key.and_then(|key| entries.remove(&key)).or_else(|| Some(entries.pop_first()?.1));
         }
-        let views = entries.entry(key).or_default();
-        views.retain(|_, view| view.epoch >= session.epoch);
-        views.insert(key_hash.cloned(), session.clone());
+        entries.entry(key).or_default().insert(key_hash.cloned(), session.clone());
     }
 
     /// Returns the sessions of all tenants.
@@ -67,7 +65,11 @@ impl SessionCache {
     fn get_session(&self, id: &SessionId, key_hash: &Option<KeyHash>) -> Option<Session> {
         let entries = self.entries.lock();
         let views = entries.get(&self.create_key(id))?;
-        if key_hash.is_some() { views.get(key_hash) } else { views.values().next() }.cloned()
+        match key_hash {
+            Some(_) => views.get(key_hash).cloned(),
+            // Of equal epochs this selects the first view, which needs no key if any does not.
+            None => views.values().rev().max_by_key(|view| view.epoch).cloned(),
+        }
     }
 
     pub(crate) fn remove_session(&self, id: &SessionId) {

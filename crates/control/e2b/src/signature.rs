@@ -1,5 +1,6 @@
 //! Signed URLs, which open one file for one operation to a caller without a token.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
@@ -135,6 +136,32 @@ impl Adapter {
         Ok(self.find_signing_key(id, signed, &key_hashes).ok_or_else(reject_signature)?)
     }
 
+    /// Tries each cached sandbox of another tenant with all keys of that tenant. The cache has only the keys of its
+    /// requests, and a request to a public port has none.
+    async fn find_cached_signer(
+        self: &Arc<Self>,
+        signed: &SignedRequest,
+    ) -> Result<Option<(Arc<Self>, SessionId)>, E2bError> {
+        let mut ids_by_tenant = BTreeMap::<_, Vec<_>>::new();
+        for (id, tenant) in self.sessions.list_ids().into_iter().filter(|it| it.1 != self.tenant) {
+            ids_by_tenant.entry(tenant).or_default().push(id);
+        }
+        for (tenant, ids) in ids_by_tenant {
+            let Some(owner) = self.select_tenant(tenant) else { continue };
+            let key_hashes = match owner.client.list_own_key_hashes().await {
+                Err(error) if error.is_transient() => return Err(error.into()),
+                // The tenant is deleted, the gateway key is invalid, or the release lacks the route.
+                result => result.unwrap_or_default().hashes,
+            };
+            for id in ids {
+                if let Some(key_hash) = owner.find_signing_key(&id, signed, &key_hashes) {
+                    return Ok(Some((owner.select_key(key_hash), id)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the sandbox whose token has signed. With `E2B_SANDBOX_URL`, the SDKs' URLs name none.
     /// The search covers the default tenant, and of the others only the cached sessions.
     pub(crate) async fn find_signer(
@@ -156,6 +183,9 @@ impl Adapter {
             ))
         })?;
         let _running = self.search_limit.running.acquire().await;
+        if let Some(signer) = self.find_cached_signer(signed).await? {
+            return Ok(signer);
+        }
         let (key_hashes, mut signer) = (self.list_key_hashes().await?, None);
         self.scan_sessions(|session| {
             signer = self.find_signing_key(&session.id, signed, &key_hashes).zip(Some(session.id));

@@ -134,7 +134,7 @@ async fn synchronize_from(
     for member in cell.region.members.iter().filter(|_| !cell.is_open).skip(1) {
         let client = first.with_member(member)?;
         let other = client.get_cell().await.map_err(name_cluster(&client))?;
-        recover_tenants(first, &client, other.is_open).await.map_err(name_cluster(first))?;
+        recover_tenants(first, &client, &other).await.map_err(name_cluster(first))?;
         if other.is_open {
             copy_templates(&client, first, copy_builds).await?;
         }

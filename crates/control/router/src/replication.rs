@@ -5,6 +5,8 @@
 //! keys need no generation, because every cell records them for good.
 //!
 //! Only such a record deletes a tenant or revokes a key in another cell. What the source merely lacks is withdrawn.
+//! A key that the source has suspended stays as it is. No key is copied from a cell whose bucket is unconfirmed after
+//! an import, since that can be a former bucket, which lacks the key's revocation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,8 +16,8 @@ use sandplane_lifecycle::{
 };
 use sandplane_protocol::ErrorCode;
 use sandplane_protocol::api::{
-    ApiKey, Quotas, Removals, SetTenant, SetTenantClosed, Template, Tenant, TenantCatalog,
-    UpdateTags, Withdrawal,
+    ApiKey, Cell, CellStep, KeyList, Quotas, Removals, SetTenant, SetTenantClosed, Template,
+    Tenant, TenantCatalog, UpdateTags, Withdrawal,
 };
 use sandplane_testpoint::is_bug_planted;
 
@@ -43,10 +45,10 @@ pub(crate) fn ignore_codes<T>(
 async fn read_tenant(
     client: &Client,
     name: &TenantName,
-) -> Result<(Option<Tenant>, Vec<ApiKey>), ClientError> {
+) -> Result<(Option<Tenant>, KeyList), ClientError> {
     let tenant = ignore_codes(client.get_tenant(name).await, &[ErrorCode::NotFound])?;
     let keys = ignore_codes(client.list_keys(name).await, &[ErrorCode::NotFound])?;
-    Ok((tenant, keys.map(|list| list.keys).unwrap_or_default()))
+    Ok((tenant, keys.unwrap_or_default()))
 }
 
 /// Tells whether the values that a pass has read from the source can lack a confirmed change.
@@ -54,6 +56,10 @@ async fn read_tenant(
 struct SourceCheck {
     /// That of the source at the previous pass.
     counter_floor: Option<u64>,
+    /// Whether the source's bucket was unconfirmed before the latest reads.
+    was_store_unconfirmed: bool,
+    /// Whether it was so after them.
+    is_store_unconfirmed: bool,
 }
 
 impl SourceCheck {
@@ -64,6 +70,8 @@ impl SourceCheck {
         if !cell.is_open {
             return Err(create_error("cell 1 has lost changes; run `sandplane cell sync`"));
         }
+        self.was_store_unconfirmed =
+            std::mem::replace(&mut self.is_store_unconfirmed, cell.is_store_unconfirmed);
         Ok(self.counter_floor.replace(cell.counter_floor) == Some(cell.counter_floor)
             || is_bug_planted("r41_copy_trusts_outdated_read"))
     }
@@ -129,8 +137,10 @@ pub(crate) async fn copy_tenant(
     let (mut can_close, mut source_check) = (true, SourceCheck::default());
     for _ in 0..MAX_PASS_COUNT {
         // In this order, a key that only `target` has is not a new one of `source`.
-        let (actual, actual_keys) = read_tenant(target, name).await?;
-        let (expected, expected_keys) = read_tenant(source, name).await?;
+        let (actual, KeyList { keys: mut actual_keys, .. }) = read_tenant(target, name).await?;
+        let (expected, KeyList { keys: expected_keys, suspended_keys }) =
+            read_tenant(source, name).await?;
+        actual_keys.retain(|key| !suspended_keys.contains(key));
         let get_settings = |tenant: &Tenant| (tenant.quotas, tenant.is_closed && can_close);
         if actual.as_ref().map(get_settings) == expected.as_ref().map(get_settings)
             && actual_keys == expected_keys
@@ -169,6 +179,12 @@ pub(crate) async fn copy_tenant(
             }
         }
         for key in expected_keys.iter().filter(|key| !actual_keys.contains(key)) {
+            if source_check.was_store_unconfirmed {
+                source.apply_cell_step(&CellStep::ConfirmStore).await?;
+                // An abandonment can have suspended the key since the read, so the next pass reads it again.
+                source_check.is_store_unconfirmed = false;
+                break;
+            }
             copy_key(source, target, key).await?;
         }
     }
@@ -260,12 +276,24 @@ fn keep_first_refusal(
 
 /// Gives `first`, which has lost changes, the removals, tenants and keys of `other`. If `other` is open, it has every
 /// confirmed change, so its quotas also replace those of `first`. A copy would otherwise undo those.
+/// `other_cell` is a previous read of `other`.
 pub(crate) async fn recover_tenants(
     first: &Client,
     other: &Client,
-    is_other_open: bool,
+    other_cell: &Cell,
 ) -> Result<(), ClientError> {
-    let catalog = read_catalog(other).await?;
+    let (mut catalog, is_other_open) = (read_catalog(other).await?, other_cell.is_open);
+    if other_cell.is_store_unconfirmed {
+        let TenantCatalog { keys, removals, .. } = read_catalog(first).await?;
+        let known_hashes =
+            BTreeSet::from_iter(keys.iter().map(|key| &key.hash).chain(&removals.keys));
+        if catalog.keys.iter().any(|key| !known_hashes.contains(&key.hash)) {
+            other.apply_cell_step(&CellStep::ConfirmStore).await?;
+            catalog = read_catalog(other).await?;
+        } else {
+            catalog.keys.clear();
+        }
+    }
     add_removals(first, &read_catalog(first).await?, &catalog.removals).await?;
     let deleted_names = read_catalog(first).await?.removals.tenants;
     // Generation 0 replaces the quotas of no tenant.

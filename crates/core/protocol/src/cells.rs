@@ -76,6 +76,9 @@ pub struct Cell {
     /// Rises with each recovery of the cluster.
     #[serde(default)]
     pub counter_floor: u64,
+    /// Whether its hosts have yet to confirm the bucket of its latest recovery. Until then it can lack revocations.
+    #[serde(default)]
+    pub is_store_unconfirmed: bool,
 }
 
 /// Body of `POST /v1/cell`: one repeatable step of a cell's addition.
@@ -101,6 +104,8 @@ pub enum CellStep {
     /// Records that this cell's whole export is imported.
     #[schema(value_type = u8)]
     FinishImport(CellNumber),
+    /// Fails unless its hosts confirm the bucket of its latest recovery, or have done so.
+    ConfirmStore,
 }
 
 /// Response of `GET /v1/cell/exports/{number}`.

@@ -147,7 +147,7 @@ pub struct ApiKey {
 }
 
 /// Response of `GET /v1/tenants/{name}/keys`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyList {
     /// The tenant's keys, in ascending order of hash.
     pub keys: Vec<ApiKey>,

@@ -253,7 +253,7 @@ impl SnapshotEngine {
 
 impl Operation<'_> {
     /// Writes an object that contains its own key.
-    async fn write_flag_object(&self, key: &str) -> Result<(), StallError> {
+    pub(crate) async fn write_flag_object(&self, key: &str) -> Result<(), StallError> {
         self.retry(key, || self.put(key, Bytes::copy_from_slice(key.as_bytes()))).await
     }
 

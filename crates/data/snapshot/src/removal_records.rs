@@ -10,7 +10,7 @@ const KEY_NAME_PREFIX: &str = "revoked-";
 const TENANT_NAME_PREFIX: &str = "deleted-";
 
 /// What an import must not bring back.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RemovalRecord {
     /// A revoked key.
     Key(KeyHash),
@@ -31,12 +31,20 @@ impl RemovalRecord {
 impl SnapshotEngine {
     /// Stores `record` for good.
     pub async fn write_removal_record(&self, record: &RemovalRecord) -> Result<(), StallError> {
+        self.put_with_request_timeout(&self.format_removal_key(record), b"removed\n").await
+    }
+
+    /// Like [`Self::write_removal_record`], in a store that can lack the cluster's current marker.
+    pub async fn copy_removal_record(&self, record: &RemovalRecord) -> Result<(), StallError> {
+        Operation::new(&self.shared).write_flag_object(&self.format_removal_key(record)).await
+    }
+
+    fn format_removal_key(&self, record: &RemovalRecord) -> String {
         let prefix = self.shared.keys.format_restore_prefix();
-        let key = match record {
+        match record {
             RemovalRecord::Key(hash) => format!("{prefix}{KEY_NAME_PREFIX}{hash}"),
             RemovalRecord::Tenant(name) => format!("{prefix}{TENANT_NAME_PREFIX}{name}"),
-        };
-        self.put_with_request_timeout(&key, b"removed\n").await
+        }
     }
 
     /// Returns every record that was written.

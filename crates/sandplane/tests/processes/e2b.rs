@@ -1551,13 +1551,15 @@ async fn revocation_ends_the_tokens_and_signed_urls_of_its_key_and_no_other() {
         adapter.router =
             sandplane_e2b::create_router(create_runtime(), config, "test".into(), state).unwrap();
     };
+    let format_signed_line = |token: &str| {
+        let signature = BASE64_STANDARD_NO_PAD.encode(Sha256::digest(format!("a:read::{token}")));
+        format!("GET /files?path=a&signature=v1_{}", signature.replace('+', "%2B"))
+    };
     // A stand-in has neither files nor ports, so only the status 401 tells a refusal.
     let list_refusals = async |adapter: &Adapter, sandbox: &Value| {
         let [id, token, traffic_token] = ["sandboxID", "envdAccessToken", "trafficAccessToken"]
             .map(|field| sandbox[field].as_str().unwrap());
-        let signature = BASE64_STANDARD_NO_PAD.encode(Sha256::digest(format!("a:read::{token}")));
-        let signed_line =
-            format!("GET /files?path=a&signature=v1_{}", signature.replace('+', "%2B"));
+        let signed_line = format_signed_line(token);
         let (target, port) = (("e2b-sandbox-id", id), ("e2b-sandbox-port", "80"));
         let mut refusals = Vec::new();
         for (line, headers) in [
@@ -1583,6 +1585,12 @@ async fn revocation_ends_the_tokens_and_signed_urls_of_its_key_and_no_other() {
         let line = format!("POST /sandboxes/{}/connect", get_id(&created));
         let connected = call(&keys[1], &line, json!({})).await.expect_status(200);
         assert_eq!(list_refusals(&adapter, &created).await, [false; 5]);
+        // This adapter has served the sandbox only for the other key, which has not signed the URL.
+        restart_adapter(&mut adapter);
+        assert_eq!(list_refusals(&adapter, &connected).await, [false; 5]);
+        let token = created["envdAccessToken"].as_str().unwrap();
+        let response = adapter.send_request(&format_signed_line(token), &[], json!({})).await;
+        assert_ne!(response.status, 401);
         let hashes = keys.each_ref().map(|key| key["key"]["hash"].as_str().unwrap());
         adapter.cluster.run_cli(&format!("tenant revoke-key {tenant} {}", hashes[0])).expect_text();
         for _ in 0..2 {

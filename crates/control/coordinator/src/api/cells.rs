@@ -18,6 +18,7 @@ use super::commit;
 use super::conversions::to_api_error;
 use super::scope::qualify_name;
 use crate::controllers::recovery::read_recovered_state;
+use crate::controllers::recovery::store_witnesses::check_host_witnesses;
 use crate::handle::{ARCHIVE_TIMEOUT, get_cluster_id};
 use crate::node::Node;
 use crate::tombstones::{check_store_with_timeout, list_tombstones};
@@ -46,6 +47,7 @@ fn describe_cell(state: &ClusterState) -> Result<api::Cell, ApiError> {
         is_open: state.is_open_cell(),
         may_hold_foreign_ids: state.may_hold_foreign_ids(),
         counter_floor: state.get_counter_floor(),
+        is_store_unconfirmed: state.get_unconfirmed_store_id().is_some(),
     })
 }
 
@@ -66,6 +68,16 @@ async fn record_region(node: &Node, state: &ClusterState) -> Result<(), ApiError
     let engine = node.engine.get().ok_or_else(|| to_error(&"the replica is starting"))?;
     check_store_with_timeout(node, engine).await.map_err(|error| to_error(&error))?;
     engine.write_region_record(id, state.get_region()).await.map_err(|error| to_error(&error))
+}
+
+async fn confirm_store(node: &Node) -> Result<api::Cell, ApiError> {
+    let cluster_id = get_cluster_id(&read_recovered_state(node).await?)?.clone();
+    Box::pin(check_host_witnesses(node)).await.map_err(|error| {
+        ErrorCode::Unavailable.with_message(format_args!(
+            "cannot copy the API keys of cluster {cluster_id} after its restore: {error}"
+        ))
+    })?;
+    describe_cell(&read_recovered_state(node).await?)
 }
 
 /// Get the cluster's number in its region, and the region's cells.
@@ -95,6 +107,7 @@ pub(super) async fn apply_step(
         CellStep::SetRegion(region) => CellCommand::SetRegion(region.into()),
         CellStep::ImportIds { holder, ids } => CellCommand::ImportIds(holder, ids),
         CellStep::FinishImport(source) => CellCommand::FinishImport(source),
+        CellStep::ConfirmStore => return confirm_store(&node).await.map(Json),
     };
     commit(&node, command).await?;
     let state = read_archived_region(&node).await?;

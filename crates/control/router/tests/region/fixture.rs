@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::routing::post;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -12,10 +13,12 @@ use sandplane_consensus::ReplicaConfig;
 use sandplane_coordinator::{
     ApiTokens, Coordinator, CoordinatorConfig, RecoveryOptions, create_empty_backup,
 };
-use sandplane_lifecycle::{ClusterState, HostState, SessionId, SnapshotOrigin, VmSize};
+use sandplane_lifecycle::{ClusterState, HostState, SessionId, SnapshotOrigin, TimelineId, VmSize};
 use sandplane_load::{FleetConfig, SyntheticFleet};
 use sandplane_protocol::Token;
 use sandplane_protocol::api::{CreateSession, Template};
+use sandplane_protocol::node::{FindStoreMarker, GetTrustedStoreId};
+use sandplane_protocol::rpc::{Message, Rpc};
 use sandplane_router::{
     AdditionError, RouterConfig, add_cells, create_router, follow_first_cell, synchronize_cells,
 };
@@ -56,6 +59,7 @@ pub(crate) struct Cluster {
     replicas: RefCell<Vec<Option<(Process, Coordinator)>>>,
     /// What the replicas start from if their disks are empty.
     backup: RefCell<Option<Bytes>>,
+    abandoned_timeline: Cell<Option<TimelineId>>,
     host: RefCell<Option<Process>>,
     host_count: Cell<u32>,
     pub(crate) client: Client,
@@ -75,6 +79,7 @@ impl Cluster {
             machines,
             replicas: RefCell::new(vec![None; REPLICA_COUNT]),
             backup: RefCell::default(),
+            abandoned_timeline: Cell::default(),
             host: RefCell::default(),
             host_count: Cell::new(0),
             client: Client::new(runtime.clone(), ClientConfig::new(urls, create_token("api")))
@@ -101,7 +106,7 @@ impl Cluster {
             sweep_interval: 2 * SECOND,
             deleted_retention: SECOND,
             awaits_activations: false,
-            abandoned_timeline: None,
+            abandoned_timeline: self.abandoned_timeline.get(),
             store_address: "store".to_owned(),
             max_requests: sandplane_coordinator::DEFAULT_MAX_REQUESTS,
             pressure_idle_time: sandplane_coordinator::DEFAULT_PRESSURE_IDLE_TIME,
@@ -145,7 +150,13 @@ impl Cluster {
                 break fleet;
             }
         };
-        process.serve(&config.url, fleet.router());
+        // There is only one bucket, so the host confirms that of each import.
+        let find_marker = post(async |_: Message<FindStoreMarker>| Message(true));
+        let get_trusted_id = post(async |_: Message<GetTrustedStoreId>| {
+            Message(<GetTrustedStoreId as Rpc>::Reply::None)
+        });
+        let routes = fleet.router().route(FindStoreMarker::PATH, find_marker);
+        process.serve(&config.url, routes.route(GetTrustedStoreId::PATH, get_trusted_id));
         process.runtime().spawn_detached(async move { drop(fleet.run_hosts().await) });
         *self.host.borrow_mut() = Some(process);
         while !self.read_state(|state| state.hosts().any(|host| host.state() == HostState::Ready)) {
@@ -189,6 +200,12 @@ impl Cluster {
 
     /// Loses all nodes, and recovers from the archived log, or from `backup` after the loss of that too.
     pub(crate) async fn recover(&self, backup: Option<Bytes>) {
+        self.recover_replicas(backup).await;
+        self.start_host().await;
+    }
+
+    /// Like [`Self::recover`], but starts no host, so the bucket of an import stays unconfirmed.
+    pub(crate) async fn recover_replicas(&self, backup: Option<Bytes>) {
         let id = self.read_state(|state| state.id().cloned()).unwrap();
         self.erase();
         for key in self.store.list_keys().iter().filter(|_| backup.is_some()) {
@@ -204,7 +221,15 @@ impl Cluster {
                 self.client.confirm_host_lost(host.id(), host.incarnation()).await.ok();
             }
         }
-        self.start_host().await;
+    }
+
+    /// Restarts the replicas with `--abandon-timeline timeline`, and waits until they have applied that.
+    pub(crate) async fn abandon_timeline(&self, timeline: TimelineId) {
+        self.abandoned_timeline.set(Some(timeline));
+        (0..REPLICA_COUNT).for_each(|index| self.kill_replica(index));
+        self.start_replicas().await;
+        self.world.sleep(30 * SECOND).await;
+        assert!(self.read_state(|state| state.is_timeline_abandoned(timeline)));
     }
 }
 

@@ -7,4 +7,5 @@ mod fixture;
 mod names;
 mod removals;
 mod routing;
+mod suspensions;
 mod uniqueness;

@@ -139,3 +139,19 @@ fn only_the_import_of_a_backup_that_precedes_the_records_of_revocations_suspends
         });
     }
 }
+
+#[test]
+fn import_keeps_a_revocation_from_a_bucket_that_the_running_cluster_has_abandoned() {
+    run_script(None, async |script| {
+        let (backup, new_timeline) = revoke_key_after_move(script).await;
+        let cluster = &script.cluster;
+        cluster.list_servers().for_each(|node| cluster.start_node(node));
+        cluster.world().sleep(SETTLE_TIME).await;
+        script.client.abandon_timeline(new_timeline.unwrap()).await.unwrap();
+        cluster.world().sleep(SETTLE_TIME).await;
+        script.import_backup(backup).await;
+        cluster.world().sleep(SETTLE_TIME).await;
+        assert_eq!(read_with_key(script, REVOKED_KEY).await, Err(Some(ErrorCode::Unauthenticated)));
+        assert_eq!(read_with_key(script, VALID_KEY).await, Ok(()));
+    });
+}

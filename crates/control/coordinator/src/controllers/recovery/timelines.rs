@@ -5,12 +5,13 @@
 //! opened in exactly one bucket: the one that a majority of the replicas prove to use.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use sandplane_archive::ArchiveEnd;
 use sandplane_lifecycle::{BindingBasis, ClusterState, SnapshotOrigin, StoreCommand, TimelineId};
 use sandplane_protocol::ErrorCode;
+use sandplane_snapshot::{RemovalRecord, StallError};
 use sandplane_testpoint::record_coverage;
 
 use super::store_binding::{BindingError, generate_timeline, get_archived_log};
@@ -21,6 +22,7 @@ use crate::node::Node;
 /// Number of the newest snapshots that a copy must have. An interrupted last pass lacks some of those.
 const CHECKED_SNAPSHOT_COUNT: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
+const MAX_CONCURRENT_WRITES: usize = 64;
 
 /// A reason for which the store of a majority of the replicas cannot continue the timeline.
 #[derive(Debug, thiserror::Error)]
@@ -113,6 +115,7 @@ pub(crate) async fn abandon_timeline(
         return check_current_timeline(state, abandoned);
     }
     record_coverage("timeline_abandoned");
+    write_missing_removals(node, state).await?;
     commit_timeline(
         node,
         state,
@@ -121,6 +124,23 @@ pub(crate) async fn abandon_timeline(
         BindingBasis::Acceptance,
     )
     .await
+}
+
+/// Gives this replica's store the records of the revoked keys and deleted tenants of `state`. Only an abandoned bucket
+/// may have them, and the import of an earlier backup needs them.
+async fn write_missing_removals(node: &Node, state: &ClusterState) -> Result<(), StallError> {
+    let keys = state.list_revoked_keys().cloned().map(RemovalRecord::Key);
+    let mut records = BTreeSet::from_iter(keys);
+    records.extend(state.list_deleted_tenants().cloned().map(RemovalRecord::Tenant));
+    if records.is_empty() || !state.has_version6_rules() {
+        return Ok(());
+    }
+    let engine = wait_for_engine(node).await;
+    for record in engine.list_removal_records().await? {
+        records.remove(&record);
+    }
+    let writes = Vec::from_iter(records.iter().map(|record| engine.copy_removal_record(record)));
+    stream::iter(writes).buffer_unordered(MAX_CONCURRENT_WRITES).try_collect().await
 }
 
 /// Makes the store at `addresses`, which is this replica's, that of the new `timeline`. The archiver then

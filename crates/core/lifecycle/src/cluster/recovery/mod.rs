@@ -206,20 +206,6 @@ impl ClusterState {
         }
     }
 
-    /// Records that a recovery has given up a bucket, and with it the records of its revocations.
-    pub(crate) fn record_abandoned_revocations(&mut self) {
-        use RecoveryPhase::{Adopting, Loading, Reconciling, Restored};
-        match self.recovery_phase {
-            _ if !self.has_version6_rules() => {}
-            Some(Loading | Restored | Reconciling { .. }) => {
-                self.recovery.may_lack_revocations = true;
-            }
-            None | Some(Adopting) if self.recovery.is_imported => self.suspend_keys(),
-            // The conclusion of a replay knows whether its archive has a gap.
-            _ => {}
-        }
-    }
-
     /// Returns the phase of the recovery from a backup, while one is in progress.
     pub fn recovery_phase(&self) -> Option<RecoveryPhase> {
         self.recovery_phase
@@ -268,6 +254,20 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    /// Records that a recovery has given up a bucket, and with it the records of its revocations.
+    pub(crate) fn record_abandoned_revocations(&mut self) {
+        use RecoveryPhase::{Adopting, Loading, Reconciling, Restored};
+        match self.state.recovery_phase {
+            _ if !self.state.has_version6_rules() => {}
+            Some(Loading | Restored | Reconciling { .. }) => {
+                self.state.recovery.may_lack_revocations = true;
+            }
+            None | Some(Adopting) if self.state.recovery.is_imported => self.suspend_keys(),
+            // The conclusion of a replay knows whether its archive has a gap.
+            _ => {}
+        }
+    }
+
     pub(crate) fn apply_recovery_step(&mut self, step: RecoveryStep) -> Result<(), Refusal> {
         let phase = match (self.state.recovery_phase, step) {
             (
@@ -340,7 +340,7 @@ impl Transaction<'_> {
             }
             (Some(RecoveryPhase::Reconciling { .. }), RecoveryStep::StartAdoption) => {
                 if std::mem::take(&mut self.state.recovery.may_lack_revocations) {
-                    self.state.suspend_keys();
+                    self.suspend_keys();
                 }
                 Some(RecoveryPhase::Adopting)
             }

@@ -375,7 +375,7 @@ impl Transaction<'_> {
         }
         let may_lack_revocations = std::mem::take(&mut self.state.recovery.may_lack_revocations);
         if replay.has_gap && (may_lack_revocations || self.state.has_version6_rules()) {
-            self.state.suspend_keys();
+            self.suspend_keys();
         }
         // The iterator frees each record once it is replaced.
         for mut session in self.state.sessions.clone().into_sessions().map(Arc::unwrap_or_clone) {

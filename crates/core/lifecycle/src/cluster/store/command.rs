@@ -58,7 +58,7 @@ impl StoreCommand {
                 let abandoned = &mut transaction.state.store.abandoned_timeline;
                 if *abandoned < Some(timeline) {
                     *abandoned = Some(timeline);
-                    transaction.state.record_abandoned_revocations();
+                    transaction.record_abandoned_revocations();
                 }
             }
             Self::SealTimeline(timeline) => {

@@ -57,16 +57,6 @@ impl ClusterState {
         self.tenant.suspended_keys.iter().map(|(hash, key)| (hash, &**key))
     }
 
-    /// Suspends every key. The caller's recovery raises the epochs, which ends the keys' binding tokens.
-    pub(crate) fn suspend_keys(&mut self) {
-        for (hash, key) in self.tenant.keys.clone() {
-            if let Some(key) = key {
-                self.tenant.keys.remove(&hash);
-                self.tenant.suspended_keys.insert(hash, key);
-            }
-        }
-    }
-
     /// Returns the ids of the keys that were revoked after `since_index` and up to `index`, for the hosts.
     pub fn list_revoked_key_ids(&self, since_index: LogIndex, index: LogIndex) -> Vec<u64> {
         let revocations = self.tenant.revocations.range((since_index.next(), 0)..);
@@ -75,6 +65,19 @@ impl ClusterState {
 }
 
 impl Transaction<'_> {
+    /// Suspends every key. The caller's recovery raises the epochs, which ends the keys' binding tokens. A cell also
+    /// awaits its region, whose other cells can confirm the keys.
+    pub(crate) fn suspend_keys(&mut self) {
+        self.require_region_confirmation();
+        let fields = &mut self.state.tenant;
+        for (hash, key) in fields.keys.clone() {
+            if let Some(key) = key {
+                fields.keys.remove(&hash);
+                fields.suspended_keys.insert(hash, key);
+            }
+        }
+    }
+
     pub(super) fn add_key(&mut self, hash: KeyHash, key: ApiKey) -> Result<(), Refusal> {
         self.state.require_tenant(&key.tenant)?;
         if key.description.len() > MAX_DESCRIPTION_BYTES {
