@@ -25,7 +25,7 @@ use tokio::sync::Mutex;
 
 use self::confirmation::{PeerReader, delegate_read, is_intact_on_peer, is_restorable};
 use self::queue::VerificationQueue;
-use self::repair::{is_saved_snapshot, read_with_repairs};
+use self::repair::{read_session_with_repairs, read_with_repairs};
 use crate::gate::RecoveryGate;
 use crate::handle::ClusterHandle;
 
@@ -208,8 +208,8 @@ impl<'a> Verifier<'a> {
         } else if is_retry && may_reject_unreadable {
             let read =
                 || self.confirm_read(&saved.snapshot, engine.verify_readable(&saved.snapshot));
-            let is_root = |state: &_| is_saved_snapshot(state, id, &saved.snapshot);
-            let result = read_with_repairs(self.cluster, is_root, read).await;
+            let result =
+                read_session_with_repairs((self.cluster, engine), id, &saved.snapshot, read).await;
             if let Some(template) = template {
                 // This only reports a damaged template. `result` covers the pages that the snapshot needs.
                 self.read_template(&self.engine, template, examined_index).await.ok();
@@ -265,8 +265,7 @@ impl<'a> Verifier<'a> {
             return result;
         }
         // The damage may be confined to pages that the snapshot does not use, or to this node's reads.
-        let is_root = |state: &_| is_saved_snapshot(state, id, snapshot);
-        read_with_repairs(self.cluster, is_root, || {
+        read_session_with_repairs((self.cluster, engine), id, snapshot, || {
             self.confirm_read(snapshot, engine.verify(snapshot))
         })
         .await

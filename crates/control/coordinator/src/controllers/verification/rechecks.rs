@@ -12,7 +12,7 @@ use sandplane_testpoint::{is_bug_planted, record_coverage};
 
 use super::Verifier;
 use super::confirmation::{delegate_read, is_restorable};
-use super::repair::{is_saved_snapshot, read_with_repairs};
+use super::repair::read_session_with_repairs;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay between two reads of a corrupt snapshot doubles from this to `sweep_interval`.
@@ -131,11 +131,9 @@ impl Verifier<'_> {
         } else if saved.snapshot.manifest.is_truncated() {
             is_restorable(&self.engine.reread_manifest(&saved.snapshot).await.map(drop))
         } else {
-            let is_root = |state: &_| is_saved_snapshot(state, id, &saved.snapshot);
-            is_restorable(
-                &read_with_repairs(self.cluster, is_root, || self.engine.verify(&saved.snapshot))
-                    .await,
-            )
+            let read = || self.engine.verify(&saved.snapshot);
+            let readers = (self.cluster, &self.engine);
+            is_restorable(&read_session_with_repairs(readers, id, &saved.snapshot, read).await)
         };
         let Some(is_restorable) = result else { return false };
         if is_restorable != saved.is_corrupt() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, future, stream};
 use sandplane_lifecycle::{ClusterState, LeaseState, SessionId, SnapshotRef};
 use sandplane_protocol::node::{HostIdentity, RepairObject};
-use sandplane_snapshot::RestoreError;
+use sandplane_snapshot::{RestoreError, SnapshotEngine};
 use sandplane_testpoint::is_bug_planted;
 
 use crate::handle::ClusterHandle;
@@ -22,32 +22,50 @@ pub(super) async fn read_with_repairs<T, F: Future<Output = Result<T, RestoreErr
     is_root: impl Fn(&ClusterState) -> bool,
     read: impl Fn() -> F,
 ) -> Result<T, RestoreError> {
+    repair_needed_objects(cluster, |_| future::ready(cluster.read(&is_root)), read).await
+}
+
+/// Like [`read_with_repairs`] for a `snapshot` of the session `id`. A checkpoint can replace it during
+/// each read, so an object also counts as needed if the latest saved snapshot refers to it.
+pub(super) async fn read_session_with_repairs<F: Future<Output = Result<(), RestoreError>>>(
+    (cluster, engine): (&ClusterHandle, &SnapshotEngine),
+    id: &SessionId,
+    snapshot: &SnapshotRef,
+    read: impl Fn() -> F,
+) -> Result<(), RestoreError> {
+    let get_saved = || cluster.read(|state| Some(state.get_session(id)?.saved()?.snapshot.clone()));
+    let is_needed = |key: String| async move {
+        let Some(saved) = get_saved() else { return false };
+        saved == *snapshot
+            || (engine.read_references(&saved).await.is_ok_and(|keys| keys.contains(&key))
+                && get_saved() == Some(saved))
+    };
+    repair_needed_objects(cluster, is_needed, read).await
+}
+
+async fn repair_needed_objects<T, N: Future<Output = bool>, F>(
+    cluster: &ClusterHandle,
+    is_needed: impl Fn(String) -> N,
+    read: impl Fn() -> F,
+) -> Result<T, RestoreError>
+where
+    F: Future<Output = Result<T, RestoreError>>,
+{
     let mut repaired_keys = BTreeSet::new();
     loop {
         let object = match read().await {
             Err(RestoreError::Corrupt(object)) => object,
             result => return result,
         };
-        let is_needed =
-            cluster.read(&is_root) || is_bug_planted("r16_repair_restores_collected_object");
-        if !is_needed
+        let may_repair = is_bug_planted("r16_repair_restores_collected_object")
+            || is_needed(object.key.clone()).await;
+        if !may_repair
             || !repaired_keys.insert(object.key.clone())
             || !repair_object(cluster, &object.key).await
         {
             return Err(RestoreError::Corrupt(object));
         }
     }
-}
-
-/// Returns whether `snapshot` is the saved one of the session `id`.
-pub(super) fn is_saved_snapshot(
-    state: &ClusterState,
-    id: &SessionId,
-    snapshot: &SnapshotRef,
-) -> bool {
-    state
-        .get_session(id)
-        .is_some_and(|it| it.saved().is_some_and(|saved| saved.snapshot == *snapshot))
 }
 
 /// Returns whether a host has repaired the object `key`. No replica tracks caches, so it asks them all.

@@ -254,6 +254,14 @@ impl Transaction<'_> {
             let template = build.get_upload().0.clone();
             let mut tags = self.state.get_tags(&template);
             tags.retain(|_, name| *name != build.name);
+            // Without a tag, a tenant's template would stop hiding the public one of its name.
+            let public_name = template.to_unqualified();
+            if tags.is_empty()
+                && public_name != template
+                && !self.state.get_tags(&public_name).is_empty()
+            {
+                continue;
+            }
             self.state.catalog.tags.insert(template.clone(), tags);
             self.advance_tag_generation(template);
             self.state.templates.remove(&build.name);
