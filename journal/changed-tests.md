@@ -100,3 +100,5 @@ The detailed `fleet-roll` with seed 1 measures a `changing_resume_p50_seconds` o
 | `swarm`: `session_not_expired` | A session whose retention [follows a recounted timeout](bugs/capacity-pressure-starts-retention.md) has 16 s more, the longest such timeout | Its retention now starts that much later | All other sessions keep their deadline, and the monitor now forbids the earlier deletion. No other model has checked this change. |
 | `swarm`: `good_copy_not_saved` and `damage_not_reported`, for a recorded rewrite | Of a [rewrite in parts](bugs/rewrite-exceeds-max-unsaved-age.md), only the last part must hold all pages, and it may inherit inverted bytes in the packs of earlier parts | R22 now allows several snapshots | **Weaker for such rewrites only**; the VMs of `swarm` are too small for one. No earlier part may be `intact` with damage, and the checks of an eviction and a rollback are unchanged. No other model has checked this. |
 | `data/agent_restart_evicts_only_cached_copy` | Its drain evicts | If the repair ended first, the drain migrated the VM, and the case ended with a setup error | As strict |
+| `region/import_blocks_handed_over_id` | Also deletes the cell's records of forks before the import, and asserts that the forks are lost | An import now recovers them, so the creates rightly got 409 | As strict: the same situation, which is that of forks of 0cb8704b, and the same check. No other model has checked this change. |
+| `history/check_guests.py`, `data/read_back_reads_collected_packs --pins`, and four cases that are expected to fail | [Restored](test-integrity.md#the-14-tests-that-were-weakened-before-release-0cb8704b) | They had been weakened before 0cb8704b | Stricter |

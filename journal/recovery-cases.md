@@ -15,7 +15,7 @@ skips most of the code in which their bugs were, so many would have passed witho
 | Case | Reason |
 |---|---|
 | `clients/record_hint_hidden_from_minio_recovery`, removed | It tested the key of a hint, and none is written. |
-| `recovery/restore_reverts_idle_timeout_without_hint`, removed | It is a limit, which `idle_timeout_in_the_tail_reverts_and_no_data_is_lost` asserts. |
+| `recovery/restore_reverts_idle_timeout_without_hint`, removed | It is a limit, which `idle_timeout_in_the_tail_reverts_and_no_data_is_lost` asserts. The case is [an expected failure again](bugs/recovery-reverts-unarchived-idle-timeout.md). |
 | `recovery/drained_with_kept_vm --alarm`, removed | Rolled-back disks start a recovery instead of an epoch alarm. |
 | `operator/abandoned_move_blocks_restore`, options removed | They varied the move record. |
 | `restore_reverts_uncaptured_idle_timeout`, `restore_drops_idle_timeout_of_unsaved_session` | Weaker: they wait for the archive, because the reply no longer does. |

@@ -1,5 +1,27 @@
 # Reviews of test changes
 
+## The 14 tests that were weakened before release 0cb8704b
+
+A model listed them from the changes after e5be025f, and another gave these verdicts. It ran the cases, and only read the Rust tests and CI's scripts.
+This section supersedes the later ones where they differ.
+
+| Commit | Test and weakness | Verdict |
+|---|---|---|
+| 6c119212 | `source_with_a_copy_of_the_bucket_hands_no_vm_over` provoked a report before it migrated | Restored by 6c925d99, which fixed the loss |
+| 74895012 | Three lease cases: round trips of 25 and 3 s instead of 50 and 9.5, and a partition of 115 s instead of 117 | Restored with this section, as three further cases that are expected to fail. `core/round_trip_below_half_lease_freezes_vms` froze 2 of 4 VMs, and `core/tls_round_trip_below_timeout_freezes_vms` failed 58 requests, each in one run. `core/partition_near_lease_freezes_vms` froze VMs in two runs of four, of which one overran by 0.4 s. |
+| e43eb4a3 | Every tenth `swarm` seed recovers, without a check of the clients' history or of the archive | **Still weaker.** `swarm/restore.rs` discards its `Recorder`, and does not start `watch_archive`. |
+| ae19ce5c | Peer resumes left the bounds on cold resumes | Restored by 1ae229a9 for the reduced `fleet-roll`, `fleet-roll-migrating`, `hosts-return-empty` and `combined`, the last as an expected failure. **Still weaker** in the other scenarios and at full size. |
+| b5d15f6b | `rollback_to_damaged_snapshot` ignored every damaged pack of a template | Restored by 6c925d99: only a pin on the new host excuses one |
+| d4990d25, 1692c5f8 | `swarm`'s recoveries omit `CopiedBucket` if a majority can be misdirected, and repeat a refused resume | **Still weaker**; both remain in `swarm/restore.rs` |
+| 1af98b32 | `history/check_guests.py` excused every guest for 17 s after the loss of a witness | Restored with this section: only a guest on the fault's host, or one that migrates during it. Excusing only migrations to that host reported errors that the manual allows. **Still weaker** for the three faults that can restart any agent, which excuse every guest. One run of four guests passed, with six faults of the other kind. `tools/guest_checker_excuses_bystander` fails with the former checker. |
+| 251b5caa | `recovery/restore_reverts_idle_timeout_without_hint` was removed | Restored with this section, as [an expected failure](bugs/recovery-reverts-unarchived-idle-timeout.md) |
+| 854435d7 | `load/starved_cluster_stays_safe` has up to seven runs, down to nice 0, instead of three at nice 14 | **Still weaker.** CI requires it, and three runs can verify no answer on a busy machine. |
+| 37eacc59, a1d89fe9 | The `leases::` process tests run after CI's concurrent steps | **Still weaker.** Only `.ci/cpu-load` runs them under load. |
+| 99eeae27 | 14 planted bugs are in an ignored test | **Still weaker.** No script of CI runs it. |
+| a96042bd | `data/read_back_reads_collected_packs --pins` needed over 0 pinned bytes instead of 48 MiB | Restored with this section, and it passes. Its setup reads the disk and evicts again until 48 MiB are pinned. |
+| 29c54aa1 | The workload of `fine_pages_agree_…` was chosen among five | Restored by 6c3b375a: the original workload passes its two comparisons as `fine_pages_agree_with_real_pages_on_a_partly_cached_session`. Only the chosen one checks for enough faults. |
+| f62b002c | `replaced_vm_does_not_answer_after_a_pause_that_no_clock_counts` lost its `should_panic` | **Still weaker.** It requires the stale answer on a held binding, which [no host can prevent](bugs/paused-host-outlives-lease.md), so no test is expected to fail for it. |
+
 ## Restorations after migrations and pins
 
 A model that wrote none of the tested code made these changes. Another read the changes of the cases and of the monitor, except those that followed the run of the suite, and accepted them.

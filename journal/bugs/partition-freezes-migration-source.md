@@ -10,3 +10,4 @@ A model that wrote none of the code found it on real processes.
 it cannot know whether the destination was activated.
 
 **Tests.** `migration/partition_freezes_migration_source`; `orderings/migrations.rs`, with either host cut off.
+The later partition is the expected failure `migration/partition_in_last_round_freezes_source`: one of 40 s paused the writes for 41 s.

@@ -20,4 +20,4 @@ intervals, 115 s. `core/partition_below_lease_freezes_vms` uses that instead of 
 One further cause is fixed: see `heartbeat-after-partition-goes-to-silent-replica.md`.
 
 **Tests.** `partition_within_the_margin_of_the_lease_freezes_no_vm`, and the cases `core/partition_below_lease_freezes_vms` and
-`core/partition_within_lease_freezes_vm`.
+`core/partition_within_lease_freezes_vm`. The expected failure `core/partition_near_lease_freezes_vms` has 117 s, and depends on a race.

@@ -20,4 +20,4 @@ would then become suspect and expire 50 s later.
 
 **The limit.** No lease survives every delay, and a freeze loses nothing. The guarantees cover a sudden rise to 25 s.
 
-**Test.** The case `core/long_round_trip_freezes_vms` asserts that. `--beyond-limit` shows the freeze, which depends on a race.
+**Test.** The case `core/long_round_trip_freezes_vms` asserts that. The expected failure `core/round_trip_below_half_lease_freezes_vms` shows the freeze at 50 s, which depends on a race.

@@ -24,4 +24,4 @@ partition would then delay its election. One stream to each peer for all calls w
 
 **The limit.** No lease survives every delay, and a freeze loses nothing. The guarantees cover a sudden rise to 3 s.
 
-**Test.** The case `core/slow_tls_replicas_freeze_vms` asserts that. `--beyond-limit` showed the freeze in three runs of five.
+**Test.** The case `core/slow_tls_replicas_freeze_vms` asserts that. The expected failure `core/tls_round_trip_below_timeout_freezes_vms` has 9.5 s, and showed the freeze in four runs of six.

@@ -4,6 +4,7 @@
 Steps: with default timeouts, run one session on each of 16 hosts. Drop all packets between the hosts and the
 coordinators for 115 s. Send a guest request to each binding every 50 ms, until 8 s after the partition.
 Expected: every request succeeds. Needs root and nft.
+With --beyond-limit the partition lasts 117 s, which concepts.md does not cover, and VMs can freeze.
 """
 
 import os
@@ -15,7 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, enter_network_namespace, run_case, start_task
 
-PARTITION_SECONDS, HOST_COUNT = 115, 16
+PARTITION_SECONDS, HOST_COUNT = 117 if "--beyond-limit" in sys.argv else 115, 16
 
 
 def run_nft(script):

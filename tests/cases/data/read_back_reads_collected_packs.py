@@ -15,6 +15,21 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness import MIB, Cluster, check_equal, run_case, wait_until
 from harness.data_support import HAS_PINS, IS_CONTROL, READ_BACK_FLAGS
 
+MAX_PIN_ATTEMPTS = 5
+
+
+def pin_all_packs(cluster, host):
+    """Evict s1 with 48 MiB pinned on host. A slow disk drops cache writes, so a retry first reads the disk again."""
+    for _ in range(MAX_PIN_ATTEMPTS):
+        cluster.evict_session("s1")
+        if (pinned_bytes := cluster.get_metrics(host)["sandplane_host_pinned_bytes"]) >= 48 * MIB:
+            return
+        print(f"retrying with pinned_bytes={pinned_bytes:.0f}")
+        cluster.resume_session("s1", host=host.name)
+        response = cluster.read_disk("s1", 48 * MIB)
+        assert response.status == 200, f"read of s1: {response}"
+    raise AssertionError(f"pinned_bytes={pinned_bytes:.0f} is below 48 MiB after {MAX_PIN_ATTEMPTS} evictions")
+
 
 def check_invalid_reads():
     cluster = Cluster(2, host_flags=READ_BACK_FLAGS)
@@ -23,8 +38,7 @@ def check_invalid_reads():
     cluster.checkpoint_session("s1")
     first_packs = cluster.list_objects(".pack")
     if HAS_PINS:
-        cluster.evict_session("s1")
-        assert cluster.get_metrics(host)["sandplane_host_pinned_bytes"] > 0, "no pack is pinned"
+        pin_all_packs(cluster, host)
         session = cluster.resume_session("s1", host=host.name)
     cluster.write_disk(session, os.urandom(3 if IS_CONTROL else 48 * MIB))
     if HAS_PINS and not IS_CONTROL:

@@ -48,11 +48,20 @@ class GuestChecker(Checker):
             elif event["kind"] == "info" and not event["error"]:
                 self.infos[event["session"]].append(event)
 
+    def is_affected(self, session: str, fault: Event) -> bool:
+        """Return whether session may need a rollback after fault, which is one of its `list_causes`.
+
+        A session that serves on another host than the fault's target continues. A fault without one affects all.
+        """
+        is_migrating = any(it["start"] < fault["end"] and it["end"] > fault["start"] for it in self.migrations[session])
+        is_on_target = session in fault["exposed"] or session in fault["restarted_host_sessions"]
+        return is_on_target or is_migrating or not fault["targets"]
+
     def is_disturbed(self, event: Event, harmless_faults: tuple[str, ...]) -> bool:
         """Return whether a fault can explain the failure of event. The death of another host does not."""
         start = event.get("start", event["end"]) - ERROR_DELAY_SECONDS
         causes = self.list_causes(event["session"], start - LOSS_DELAY_SECONDS, event["end"])
-        if causes:
+        if any(self.is_affected(event["session"], it) for it in causes):
             return True
         for fault in (it for it in self.faults if it["start"] < event["end"] and it["end"] > start):
             names = {part.partition(":")[0] for part in fault["name"].split("+")}

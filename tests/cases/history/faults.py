@@ -111,11 +111,13 @@ class Faults:
         # Of the current fault: the sessions whose VM it may lose, and whether any session may need a consent.
         self.exposed_sessions: set[str] = set()
         self.loses_witness = False
+        self.restarted_host_sessions: list[str] = []  # Those on the host whose agent restarts in a recovery.
         self.targets: list[str] = []
 
     def inject_fault(self, name: str) -> None:
         """Inject the concurrent faults `METHOD[:ROLE][+...]`, wait until the cluster is ready, and record them."""
         self.exposed_sessions, self.loses_witness, self.targets = set(), False, []
+        self.restarted_host_sessions = []
         self.record.is_calm, start_time = False, time.time()
 
         def call_method(part: str) -> None:
@@ -128,6 +130,7 @@ class Faults:
             self.wait_until_calm()
         finally:
             fields = {"exposed": sorted(self.exposed_sessions), "loses_witness": self.loses_witness}
+            fields["restarted_host_sessions"] = self.restarted_host_sessions
             cell = self.record.cells.index(self.cluster)
             self.record.write_event("fault", name=name, start=start_time, cell=cell, targets=self.targets, **fields)
         self.record.is_calm = True
@@ -242,9 +245,12 @@ class Faults:
         self.loses_witness = True
         self.cluster.set_store_profile(put_latency="1s")
         time.sleep(2)
+        sessions = self.cluster.call_api("GET", "sessions?limit=1000", None, 2).json.get("sessions", [])
         self._stop_replicas()
         self._sleep(1)
-        self._choose_host().process.kill()
+        host = self._choose_host()
+        host.process.kill()
+        self.restarted_host_sessions = [it["id"] for it in sessions if it["host"] == host.name]
         self.cluster.set_store_profile()
         self._start_recovery()
 

@@ -7,6 +7,7 @@ three hosts, and save "new". Restore the backup with the former bucket while all
 Expected: no read lacks the saved write (P1).
 --control removes the flag after the first restore.
 --complete-move overlooks no host. Every node then gets the former bucket for the second restore.
+Needs RELEASED_PROGRAM, the binary of 9804ebf, whose backups have no timeline.
 """
 
 import os

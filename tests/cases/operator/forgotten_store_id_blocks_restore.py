@@ -6,6 +6,7 @@ backup into an empty bucket with --abandon-timeline, save a session, and take a 
 start all hosts as recovery.md says, and restore the second backup with the same bucket.
 Expected: the recovery ends, and the session has its write.
 With --control host-3 starts 5 s before the replicas are lost. --move replaces the upgrade with a bucket move.
+Needs RELEASED_PROGRAM, the binary of 9804ebf, whose backups have no timeline.
 """
 
 import os

@@ -6,6 +6,7 @@ directories into an empty bucket with --abandon-timeline. Move the original clus
 third, without a seal, and save "new". Restore the backup with the second bucket and the flag.
 Expected: no read lacks the saved write (P1), because the flag names another timeline.
 --control omits the trial restore. --sealed seals the second bucket.
+Needs RELEASED_PROGRAM, the binary of 9804ebf, whose backups have no timeline.
 """
 
 import os

@@ -4,7 +4,8 @@
 docs/recovery.md, "Without an archive": a session without an object or a reported VM "does not exist", and its id can be
 reused. docs/cells.md: an import accepts "a backup of any age", and the cell creates sessions after `cell sync`.
 Steps: take a backup of cell 1. Create 12 idle forks with chosen ids, and add cell 2. Lose the replicas and the archive
-of cell 1, import the backup, which loses the forks, and run `cell sync`. Create each id through the router.
+of cell 1, and its records of forks, which 0cb8704b did not write. Import the backup, which loses the forks, and run
+`cell sync`. Create each id through the router.
 Expected: each create gets 201.
 With --control cell 2 is added after the import.
 """
@@ -34,15 +35,19 @@ def run_cell_command(first_cell, *arguments):
 
 
 def import_backup(cell, backup_path):
-    """Delete the archive of only this cell, and import backup_path."""
-    prefix = f"archive/{cell.call_api('GET', 'cluster').json['id']}/"
+    """Delete the archive and the fork records of only this cell, and import backup_path."""
+    cluster_id = cell.call_api("GET", "cluster").json["id"]
     for node in cell.coordinators:
         node.stop_process()
-    for key in list_s3_keys(cell.store.port, cell.tokens["s3"], prefix):
-        send_s3_request(cell.store.port, cell.tokens["s3"], "DELETE", key)
+    for key in list_s3_keys(cell.store.port, cell.tokens["s3"], ""):
+        if key.startswith(f"archive/{cluster_id}/") or f"/{cluster_id}/catalog/" in key:
+            send_s3_request(cell.store.port, cell.tokens["s3"], "DELETE", key)
     allow_import(cell)
     restore_backup(cell, backup_path)
     run_cell_command(cell, "sync")
+    response = cell.call_api("GET", "sessions")
+    session_ids = [session["id"] for session in response.json["sessions"]]
+    assert session_ids == ["parent"], f"the import has not lost exactly the forks: {session_ids}"
 
 
 def start_router(first_cell):
