@@ -4,6 +4,11 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 
 | Subject | Gap |
 |---|---|
+| Unsaved work | A [read that the disk stalls](bugs/stalled-disk-write-blocks-checkpoints.md) blocks its VM's captures. A VM with a lost page or a damaged manifest is [not saved during its rewrite](bugs/rewrite-exceeds-max-unsaved-age.md). A host stores no unreported snapshot before the switch to rules version 6. |
+| Rewrites | The [last part](bugs/rewrite-exceeds-max-unsaved-age.md) only lists the earlier ones, so it clears a `corrupt` verdict about inverted bytes in them. The monitor [excuses that](changed-tests.md#changes-after-e7ce248b). |
+| Expiry | A replica reads [256 refused batches](bugs/refused-batch-evict-deletes-session.md) at a time, and a further one restarts no timeout. |
+| Rolled-back disks | A read can [show the older state](bugs/rolled-back-disks-answer-reads.md), and accept a revoked key, if the hosts that know better are silent and the store is slow. |
+| Verification | After an import, `fleet verify` fails for a tenant's collected build that [hides a public template](bugs/import-exposes-public-template.md), even after a new build. |
 | Placement | If the hosts have memory but no disk space, each placement that fails examines all of them. Not tried on real processes: it costs only time. |
 | Captures | A snapshot of 0cb8704b that cannot be repaired would still show `intact`. The check for late writes compares the devices' queues, not all memory. Not shown: neither such a snapshot nor a late write outside a queue is known. |
 | `swarm` | It finds neither the reset of the unsaved age by an agent's restart nor the stopped checkpoints of a drain; scripted tests do. A lagging replica excuses too much silence in about 8% of the seeds. These are gaps of the simulator, which no case can show. |

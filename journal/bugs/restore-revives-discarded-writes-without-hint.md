@@ -1,4 +1,4 @@
-# A restore revived discarded writes if the rollback's hint was never stored (open for an adopted VM)
+# A restore revived discarded writes if the rollback's hint was never stored
 
 Found by the model that wrote the fix in `restart-revives-discarded-writes.md`. Another model showed it on real processes.
 
@@ -34,9 +34,9 @@ is answered, it lets the hosts write again, but no replica. It still fails witho
 `checkpoint_of_an_accepted_older_vm_survives_a_restore_without_the_record_hint` used this bug to get its older VM adopted, and now
 removes both hints of its first rollback.
 
-## A rollback that continues on an adopted VM (open)
+## A rollback that continues on an adopted VM (fixed later)
 
-It is still answered without its hint. Until the hint or that VM's next manifest is stored, a second restore adopts a newer VM that
+It was still answered without its hint. Until the hint or that VM's next manifest was stored, a second restore adopted a newer VM that
 the rollback gave up. The case `recovery/second_restore_revives_abandoned_vm_without_hint` showed that, and passes since a rollback waits for the archived log.
 
 **Attempt.** The same wait was built for such a VM, and removed. `recovery/restore_reuses_number_of_interrupted_eviction` then timed out:

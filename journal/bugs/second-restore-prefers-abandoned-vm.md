@@ -43,7 +43,7 @@ PUT fails. 32 more listings in a restore, and one more key in the deletion of a 
 | Record no snapshot until a replica has stored the hint | A host that can write could not save its VM while the replicas cannot. |
 | Let the host write `hints/records/` | Its PUT could replace a later idle timeout. |
 
-**Limits.** The time before that VM's first manifest is [still open](restore-revives-discarded-writes-without-hint.md).
+**Limits.** The time before that VM's first manifest was [fixed later](restore-revives-discarded-writes-without-hint.md).
 A restore still prefers the higher id if the store has lost, hides or cannot read both objects.
 
 **Related fixes.** The replicas write their hint as before (`disconnected-rollback-writes-no-hint.md`, `restart-revives-discarded-writes.md`).

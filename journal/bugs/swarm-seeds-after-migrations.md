@@ -25,7 +25,7 @@ The goal of 100,000 was missed, because the sweep ran at idle priority on a satu
 
 ## Open
 
-None of these has a directed test.
+None of these has a directed test. Since then, 6c925d99 has [fixed the possible loss](pin-released-by-bucket-copy.md), and failures of the first two kinds [were traced](swarm-seeds-of-the-final-code.md) on later seeds.
 
 | Seeds | Check | Cause |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The former bucket was confirmed without the hosts that knew of the move
 
-Found by a model that wrote none of the code, testing the fix of restores into the former bucket. Three variants are fixed, and **one is open**.
+Found by a model that wrote none of the code, testing the fix of restores into the former bucket. Three variants are fixed here. The fourth stayed open until a move needed a seal.
 
 **How it showed.** A backup from before a move was restored with the former bucket, which most hosts had too. The rollback
 lacked a saved write. The hosts then trusted the id of that restore, so the restore with the right bucket waited for its marker.
@@ -18,7 +18,7 @@ new credentials, if that store has the former marker. A confirmation treats the 
 So a store that only changed its address passes, and the written marker still gives up a lost bucket. A binding during a recovery
 writes no record, because the backup's addresses may be those of the right bucket, or of a cluster that still runs.
 
-**The open variant.** There is no record if the former store is unreachable or refuses the new credentials, if the proposer stops before
+**The fourth variant.** There is no record if the former store is unreachable or refuses the new credentials, if the proposer stops before
 the PUT, or if a restore made the move. The backup, the former bucket and the running hosts are then what they would be had the cluster
 never moved. Waiting for every host of the backup, until the operator gives it up, was not built. Each restore after the loss of a host
 would need a manual step, `expired-host-blocks-save-after-restore.md` would return, and a host that joined after the backup would be missed.
