@@ -1,11 +1,11 @@
-# A recovery ignores the unreported snapshots on a checkpoint whose record it has lost (open)
+# A recovery that lost a checkpoint's record ignored the snapshots on top of it
 
-A model that read the code named it, and another showed it on real processes.
+A model showed it on real processes.
 
-**Symptom.** The replicas could not reach the store for 25 s, and were then lost together with a host. The rollback lost 25 s of writes with a `max_unsaved_age` of 4 s, although the host had kept storing snapshots.
+**Symptom.** The replicas could not reach the store for 25 s, and were then lost with a host. The rollback lost 25 s of writes with a `max_unsaved_age` of 4 s, although the host had stored 12 snapshots.
 
-**Cause.** From reading: the checkpoint was committed but not archived, so the host's hints name it as their saved snapshot. The recovered session has its predecessor, and `can_record_unreported_snapshot` accepts only a hint that names that one.
+**Cause.** The checkpoint was recorded but not archived, so its host wrote no hint for it, and the later hints named only that checkpoint as their base. The recovered state had its predecessor.
 
-**No fix was tried.** A hint could name the last archived snapshot, if the packs of the checkpoint between them are kept.
+**Fix.** The hints name both, and the checkpoint gets its own. The predecessor's objects are still there, because a collection waits for the archive.
 
-**Test.** `recovery/lost_record_hides_unreported_snapshots`, an expected failure. Its control passes.
+**Tests.** `recovery/lost_record_hides_unreported_snapshots`; `recovery/replay.rs`.

@@ -22,6 +22,10 @@ pub struct UnreportedPlan {
     pub id: Option<SnapshotId>,
     /// The newest snapshot that is reported or recorded.
     pub parent: SnapshotRef,
+    /// See [`crate::UnreportedSnapshot::saved_id`].
+    pub saved_id: Option<SnapshotId>,
+    /// See [`crate::UnreportedSnapshot::may_inherit_damage`].
+    pub may_inherit_damage: bool,
     /// Names the saved snapshot and the template.
     pub assignment: Arc<Assignment>,
 }
@@ -49,13 +53,10 @@ impl VmMachine {
     fn get_awaited_snapshot(&self) -> Option<(SnapshotRef, Instant)> {
         let assignment = self.assignment()?;
         let Some(upload) = &self.upload else {
-            let is_awaited = self.is_save_unarchived() && !self.is_rewrite_required(assignment);
-            let saved = assignment.parent().filter(|_| is_awaited)?;
+            let saved = assignment.parent().filter(|_| self.is_save_unarchived())?;
             return Some((saved.clone(), self.get_clean_time()?));
         };
-        let is_usable = upload.basis != SnapshotBasis::Partial
-            && !self.is_upload_obsolete()
-            && self.get_unconfirmed_snapshot().is_none();
+        let is_usable = !self.is_upload_obsolete() && self.get_unconfirmed_snapshot().is_none();
         let origin = SnapshotOrigin::Session { session: self.key.session.clone(), id: upload.id };
         let manifest = upload.manifest.clone().filter(|_| is_usable)?;
         Some((SnapshotRef { origin, manifest }, upload.start_time))
@@ -84,7 +85,13 @@ impl VmMachine {
         }
         let (parent, capture_time) = self.get_awaited_snapshot()?;
         let (assignment, max_age) = self.assignment.clone().zip(self.get_max_unsaved_age(host))?;
-        let is_recorded = assignment.saved_id() == parent.get_id_in(&self.key.session);
+        let parent_id = parent.get_id_in(&self.key.session);
+        // A recovery can lose the record of `parent`, so the hints name its predecessor also once it is recorded.
+        let upload =
+            self.upload.iter().chain(&self.last_stored).find(|it| Some(it.id) == parent_id);
+        let saved_id = upload.map_or(parent_id, |upload| upload.parent);
+        let may_inherit_damage = self.is_rewrite_required(&assignment)
+            || upload.is_some_and(|upload| upload.basis == SnapshotBasis::Partial);
         let mut awaited = (self.unreported.awaited.take())
             .filter(|awaited| awaited.snapshot == parent)
             .unwrap_or_else(|| AwaitedSnapshot {
@@ -94,20 +101,24 @@ impl VmMachine {
                 capture_time,
                 was_frozen: self.upload.as_ref().is_some_and(|upload| upload.is_latest_state),
             });
+        // The parts of a rewrite can saturate a slow store and so delay the archive. Further uploads would add to that.
+        let is_recorded_rewrite = may_inherit_damage && assignment.saved_id() == parent_id;
         let is_record_late = !host.lease.has_contact(host.now)
-            || awaited.wait_start + max_age / RECORD_TIMEOUT_DIVISOR <= host.now;
+            || (!is_recorded_rewrite
+                && awaited.wait_start + max_age / RECORD_TIMEOUT_DIVISOR <= host.now);
         let may_start =
             is_record_late && !self.unreported.is_in_flight && matches!(operation, Action::Wait(_));
         let mut plan = None;
-        if may_start && std::mem::take(&mut awaited.needs_hint) && !is_recorded {
-            plan = Some(UnreportedPlan { id: None, parent, assignment });
+        if may_start && std::mem::take(&mut awaited.needs_hint) && saved_id != parent_id {
+            plan =
+                Some(UnreportedPlan { id: None, parent, saved_id, may_inherit_damage, assignment });
         } else if may_start && self.is_unreported_snapshot_due(&awaited, max_age, host.now) {
             record_coverage("unreported_snapshot_started");
             awaited.capture_time = host.now;
             awaited.was_frozen = self.process == Process::Alive(RunState::Frozen);
             self.upload_count += 1;
             let id = Some(self.get_last_upload_id(host));
-            plan = Some(UnreportedPlan { id, parent, assignment });
+            plan = Some(UnreportedPlan { id, parent, saved_id, may_inherit_damage, assignment });
         }
         self.unreported.awaited = Some(awaited);
         self.unreported.is_in_flight |= plan.is_some();

@@ -358,6 +358,7 @@ impl Recorder {
             snapshot: SnapshotRef { origin, ..saved.snapshot },
             saved_id: Some(saved.id),
             parent_id: Some(saved.id),
+            may_inherit_damage: true,
             reboot_count: 1,
             unix_millis: UNIX_MILLIS,
         });

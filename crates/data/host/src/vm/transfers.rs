@@ -56,7 +56,7 @@ pub(crate) async fn save_unreported(
     vm: Arc<dyn Vm>,
     plan: UnreportedPlan,
 ) -> Observation {
-    let UnreportedPlan { id, parent, assignment } = plan;
+    let UnreportedPlan { id, parent, saved_id, may_inherit_damage, assignment } = plan;
     let (session, parent_id) = (&assignment.session, parent.get_id_in(&assignment.session));
     let save = async {
         let mut snapshot = parent.clone();
@@ -76,8 +76,9 @@ pub(crate) async fn save_unreported(
         }
         let hint = UnreportedSnapshot {
             snapshot,
-            saved_id: assignment.saved_id(),
+            saved_id,
             parent_id,
+            may_inherit_damage,
             reboot_count: slot.machine.lock().get_reboot_count(),
             unix_millis: host.runtime.wall_time().as_millisecond(),
         };

@@ -190,3 +190,34 @@ fn eviction_between_two_parts_stores_an_intact_snapshot() {
         script.cluster.repair_objects();
     });
 }
+
+#[test]
+fn a_host_that_is_cut_off_between_the_parts_of_a_rewrite_keeps_saving() {
+    const WRITE_COUNT: u8 = 100;
+    let mut config = create_rewrite_config();
+    config.timeouts.lease_duration = Duration::from_secs(120);
+    config.timeouts.host_lost_timeout = Duration::from_secs(130);
+    run_script(&config, &[], async |script| {
+        let Script { cluster, client, .. } = script;
+        let mut session = BusySession::create(script).await;
+        session.report_damage().await;
+        let binding = client.get_session(&session.id).await.unwrap().binding.unwrap();
+        script.cut_off_first_host();
+        for value in 1..=WRITE_COUNT {
+            let guest = client.open_bound_guest(&binding);
+            guest.write(Device::Memory, 0, vec![value].into()).await.unwrap();
+            script.sleep(Duration::from_secs(1)).await;
+        }
+        cluster.cut_power(FIRST_HOST);
+        cluster.store().model().set_profile(StoreProfile::default()).unwrap();
+        script.set_replica_snapshot_access_blocked(false);
+        script.sleep(config.timeouts.host_lost_timeout).await;
+        let epoch = Some(client.get_session(&session.id).await.unwrap().epoch);
+        let request = ResumeSession { allow_rollback: true, epoch, ..Default::default() };
+        client.resume_session(&session.id, &request).await.unwrap();
+        let lost_count = WRITE_COUNT - session.read_memory().await[0];
+        assert!(u64::from(lost_count) < MAX_AGE.as_secs(), "{lost_count} writes are lost");
+        cluster.world().network().heal();
+        cluster.start_node(FIRST_HOST);
+    });
+}

@@ -30,7 +30,7 @@ fn create_long_lease_config() -> ClusterConfig {
 
 impl Script {
     /// Lets the first host reach only the store, the other host and the clients.
-    fn cut_off_first_host(&self) {
+    pub(crate) fn cut_off_first_host(&self) {
         let (cluster, network) = (&self.cluster, self.cluster.world().network());
         cluster.allow_lease_expiry();
         for replica in cluster.list_replicas() {

@@ -613,3 +613,28 @@ fn rollback_after_a_recovery_starts_from_the_newest_unreported_snapshot() {
         assert_result(None, read_value, AfterConsent(5));
     }
 }
+
+#[test]
+fn rollback_uses_the_unreported_snapshots_of_a_checkpoint_whose_record_is_lost() {
+    for is_saved in [true, false] {
+        let read_value = async |script: &Script| {
+            match is_saved {
+                true => script.create_idle_session(1).await,
+                false => script.create_session().await,
+            }
+            script.resume_on_host(1).await.unwrap();
+            script.client.set_max_unsaved_age(&script.id, Some(10)).await.unwrap();
+            script.set_archive_stalled(true).await;
+            for value in 2..6 {
+                script.write_value(value).await;
+                script.cluster.world().sleep(Duration::from_secs(10)).await;
+            }
+            script.cluster.cut_power(HOST);
+            lose_replicas(script).await;
+            script.restore_backup(create_backup(script)).await;
+            script.accept_rollback().await.unwrap();
+            script.read_value().await
+        };
+        assert_result(None, read_value, 5);
+    }
+}

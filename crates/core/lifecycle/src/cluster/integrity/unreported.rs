@@ -20,7 +20,7 @@ pub struct UnreportedSnapshot {
     /// The snapshot.
     #[tag(1, required)]
     pub snapshot: SnapshotRef,
-    /// The saved snapshot that the host knew.
+    /// The saved snapshot on which the checkpoint `parent_id` builds, or else that checkpoint.
     #[tag(2)]
     pub saved_id: Option<SnapshotId>,
     /// The checkpoint whose record the host awaited. The snapshot is that checkpoint, or builds on it.
@@ -32,6 +32,9 @@ pub struct UnreportedSnapshot {
     /// When it was stored, by its host's wall clock. It is for display.
     #[tag(5)]
     pub unix_millis: i64,
+    /// Whether a rewrite was required or incomplete, so that the snapshot must be verified.
+    #[tag(6)]
+    pub may_inherit_damage: bool,
 }
 
 /// The unreported snapshot that a coordinator looks for.
@@ -131,7 +134,7 @@ impl Transaction<'_> {
             let id = id.ok_or(Refusal::StaleObservation)?;
             record_coverage("unreported_snapshot_recorded");
             // The snapshot can inherit the damage, so it keeps the mark until its own verification.
-            let has_suspect_parent = session.has_suspect_parent();
+            let has_suspect_parent = session.has_suspect_parent() || hint.may_inherit_damage;
             let integrity = match session.saved() {
                 Some(parent) if parent.is_corrupt() => Integrity::Corrupt,
                 _ => Integrity::Intact,
