@@ -18,7 +18,13 @@ The saved manifest shows which pages are left. Damage that the host finds meanwh
 
 The first version counted all parts as one round of a drain's pre-copy, also if they failed. `disk/lost_unsaved_page_with_damaged_copy_blocks_drain` then never ended.
 
-**Cost.** Each part stores the changed pages again, commits a record and requests a verification. The session shows `incomplete` until the last. The case's rewrite ends after 52 s, beside its loads and verifications.
+**Downloads inside a part.** On a full disk a part first read its parent's manifest and its missing pages from the store. The leader's scrub of the archive sends many reads at once, and took most of the simulated store's 4 KiB/s.
+One part then took 20.6 s instead of 8.5 s, and the ordering test found a write unsaved for 30.09 s of 30 s.
+The host now keeps the previous part's manifest in memory, and reads the missing pages before the capture. A part waits for them, or for the load, for an eighth of the age in total, and otherwise goes without them. The wait counts as part of its duration.
+On 24 seeds of that test the oldest write is 16.1 s old at most, and the rewrite takes 505 to 519 s of the test's 600 s.
+Smaller parts were not tried, since even the read of the manifest took 5.3 s. A slower scrub would not help against other downloads. Reading the next pages during the upload would shorten the rewrite, and is not built.
+
+**Cost.** Each part stores the changed pages again, commits a record and requests a verification. The session shows `incomplete` until the last. A VM without disk space for its missing pages holds up to 32 MiB of them in memory, outside the engine's budgets. The case's rewrite ends after 52 s, beside its loads and verifications.
 
 **Limits.** The last part lists the earlier packs and does not read them, as no rewrite reads its own. So it also clears a `corrupt` verdict about inverted bytes in one of them, until the next read.
 A rewrite that starts while the VM is frozen or migrating, has a lost page, or cannot read its parent's manifest is still one upload, also if the VM serves meanwhile.

@@ -173,12 +173,14 @@ impl SnapshotEngine {
     }
 
     /// Like [`Self::open_page_source`], for an upload: it waits for a store outage, and not for a stalled cache.
+    /// The manifest is not read if `manifest_copy` matches its hash.
     pub async fn open_rewrite_source(
         &self,
         snapshot: &SnapshotRef,
+        manifest_copy: Option<Bytes>,
     ) -> Result<Arc<PageSource>, RestoreError> {
         let operation = Operation::for_upload(&self.shared).with_cache();
-        let (manifest, _) = operation.read_source_manifest(snapshot, None).await?;
+        let (manifest, _) = operation.read_source_manifest(snapshot, manifest_copy).await?;
         operation.create_page_source(snapshot, &manifest, None).await.map(Arc::new)
     }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use sandplane_lifecycle::UploadPriority;
 use sandplane_runtime::PutObserver;
@@ -34,6 +35,8 @@ struct State {
     /// The latest error of a capture whose reads keep failing.
     capture_error: Mutex<Option<VmError>>,
     capture_error_signal: Notify,
+    /// The latest encoded manifest, if it is that of a part of a rewrite.
+    part_manifest: Mutex<Option<Bytes>>,
 }
 
 impl UploadHandle {
@@ -73,6 +76,15 @@ impl UploadHandle {
     pub(super) fn report_unreadable_capture(&self, error: VmError) {
         *self.0.capture_error.lock() = Some(error);
         self.0.capture_error_signal.notify_waiters();
+    }
+
+    /// Returns the manifest that the latest upload has encoded, if that was a part of a rewrite.
+    pub fn get_part_manifest(&self) -> Option<Bytes> {
+        self.0.part_manifest.lock().clone()
+    }
+
+    pub(super) fn set_part_manifest(&self, manifest: Option<Bytes>) {
+        *self.0.part_manifest.lock() = manifest;
     }
 
     /// Returns whether `priority` differs from the previous one.

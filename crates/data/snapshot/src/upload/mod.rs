@@ -324,6 +324,8 @@ impl Upload<'_> {
             let cause = format!("manifest length is {length}; the limit is {MAX_MANIFEST_BYTES}");
             return Err(AttemptError::Fatal(UploadError::Invalid(cause)));
         }
+        let is_part = self.rewrite.as_ref().is_some_and(|it| it.first_writer.is_some());
+        self.queued.handle.set_part_manifest(is_part.then(|| data.clone()));
         let origin = self.request.origin.clone();
         let snapshot = SnapshotRef { origin, manifest: digest };
         let key = engine.keys.format_manifest_key(&snapshot);

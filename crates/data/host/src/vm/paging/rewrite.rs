@@ -28,6 +28,9 @@ pub(crate) struct MissingPageSupply {
     unrepairable_pages: Option<PageSets>,
 }
 
+/// The contents of pages by their index, for each device.
+pub(super) type PageContents = [BTreeMap<u32, Bytes>; 2];
+
 pub(super) fn count_pages(pages: &PageSets) -> u64 {
     pages.iter().map(RoaringBitmap::len).sum()
 }
@@ -162,7 +165,8 @@ impl MissingPageSupply {
             info.pages.iter_mut().zip(&*pages).for_each(|(captured, added)| *captured |= added);
         }
         info.is_incremental = page_source.is_some();
-        let capture = CompletedCapture { engine: engine.clone(), capture, parts, info };
+        let (engine, prefetched_pages) = (engine.clone(), PageContents::default());
+        let capture = CompletedCapture { engine, capture, parts, prefetched_pages, info };
         (Arc::new(capture), Rewrite { page_source, first_writer: None })
     }
 }
@@ -172,6 +176,8 @@ pub(super) struct CompletedCapture {
     pub(super) engine: SnapshotEngine,
     pub(super) capture: Arc<dyn Capture>,
     pub(super) parts: Vec<(Arc<PageSource>, PageSets)>,
+    /// Those pages of `parts` that need no further read.
+    pub(super) prefetched_pages: PageContents,
     pub(super) info: CaptureInfo,
 }
 
@@ -185,8 +191,14 @@ impl Capture for CompletedCapture {
         let geometry = self.info.geometry;
         let (mut held_pages, mut reads) = (pages.clone(), Vec::new());
         for (source, stored_pages) in &self.parts {
-            let pages = pages & &stored_pages[device as usize];
+            let mut pages = pages & &stored_pages[device as usize];
             held_pages -= &pages;
+            for page in pages.clone() {
+                if let Some(data) = self.prefetched_pages[device as usize].get(&page) {
+                    pages.remove(page);
+                    reads.push((data.clone(), RoaringBitmap::from([page])));
+                }
+            }
             let data = loop {
                 match self.engine.read_source_pages(source, geometry, device, &pages).await {
                     Ok(data) => break data,

@@ -1,7 +1,8 @@
 //! Choosing the pages of each part of a running VM's rewrite.
 //!
 //! The saved snapshot shows which pages the earlier parts have stored. The missing pages load beside the uploads, and
-//! the size of a part follows the duration of the previous one.
+//! the size of a part follows the duration of the previous one. A part takes only pages that were read before its
+//! capture, so that slow downloads delay the rewrite and no write.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -13,15 +14,19 @@ use sandplane_lifecycle::{
     Assignment, Instant, Observation, RewritePartPlan, SessionId, SnapshotId, SnapshotOrigin,
 };
 use sandplane_runtime::Task;
-use sandplane_snapshot::{PageSource, Rewrite, read_vm_origin};
+use sandplane_snapshot::{PageSource, RestoreError, Rewrite, read_vm_origin};
 use sandplane_testpoint::{publish_event, record_coverage};
 use sandplane_vm::{Capture, CaptureInfo, Device, PageSets, Vm, VmError};
 
-use super::rewrite::{CompletedCapture, MissingPageSupply, count_pages, subtract_pages};
+use super::rewrite::{
+    CompletedCapture, MissingPageSupply, PageContents, count_pages, subtract_pages,
+};
 use crate::host::{Host, VmSlot};
 
 /// A part has at most this many times the pages of the previous one.
 const MAX_GROWTH_FACTOR: u64 = 4;
+/// A prefetch holds at most this many times `rewrite_part_bytes` in memory.
+const MAX_PREFETCH_FACTOR: u64 = 16;
 /// A part may have one unchanged page for this many changed ones, so that no guest's writes starve its rewrite.
 const CHANGED_PAGES_PER_UNCHANGED_PAGE: u64 = 2;
 
@@ -40,12 +45,22 @@ pub struct CapturedRewritePart {
 /// What one part leaves to the next. Without it, that starts with the smallest size.
 pub(crate) struct RewriteProgress {
     supply: MaybeDone<Task<MissingPageSupply>>,
+    /// Reads some of the pages that `supply` has not installed.
+    prefetch: Option<MaybeDone<Task<Prefetch>>>,
     /// Limit on the unchanged pages of the next part.
     max_page_count: u64,
     /// Whether the next part has no unchanged page until `supply` is done.
     is_waiting_for_supply: bool,
     /// Whether a part has found pages that only a full capture can read.
     requires_full_capture: bool,
+}
+
+/// The missing pages of one part.
+#[derive(Default)]
+struct Prefetch {
+    pages: PageSets,
+    /// It lacks the pages whose read has failed. The upload reads them again, and reports the error.
+    contents: PageContents,
 }
 
 /// The kind of a rewrite's next upload.
@@ -100,6 +115,41 @@ fn start_supply(host: &Host, slot: &VmSlot, vm: Arc<dyn Vm>) -> MaybeDone<Task<M
     }))
 }
 
+/// Starts to read at most `page_count` of the `old_pages` that `vm` lacks. Returns `None` if `supply` has none.
+async fn start_prefetch(
+    host: &Host,
+    vm: &dyn Vm,
+    supply: &MissingPageSupply,
+    old_pages: &PageSets,
+    mut page_count: u64,
+) -> Option<MaybeDone<Task<Prefetch>>> {
+    let pager = vm.get_pager().filter(|_| !supply.readable_parts.is_empty())?;
+    let missing_pages = intersect_pages(old_pages, &pager.get_missing_pages().await.ok()?.pages);
+    let (mut prefetch, mut parts) = (Prefetch::default(), Vec::new());
+    for (source, pages) in &supply.readable_parts {
+        let pages = take_first_pages(intersect_pages(pages, &missing_pages), &mut page_count);
+        add_pages(&mut prefetch.pages, &pages);
+        parts.extend(Device::ALL.map(|it| (source.clone(), it, pages[it as usize].clone())));
+    }
+    parts.retain(|(_, _, pages)| !pages.is_empty());
+    if parts.is_empty() {
+        return None;
+    }
+    let (engine, geometry) = (host.engine.clone(), vm.geometry());
+    Some(future::maybe_done(host.runtime.spawn(async move {
+        for (source, device, pages) in parts {
+            let mut result = engine.read_source_pages(&source, geometry, device, &pages).await;
+            while matches!(result, Err(RestoreError::Stalled(_))) {
+                result = engine.read_source_pages(&source, geometry, device, &pages).await;
+            }
+            let Ok(data) = result else { continue };
+            let chunks = data.chunks(geometry.page_bytes as usize).map(|it| data.slice_ref(it));
+            prefetch.contents[device as usize].extend(pages.iter().zip(chunks));
+        }
+        prefetch
+    })))
+}
+
 /// Returns `None` if the rewrite cannot be split, or if the VM is too small for that.
 pub(crate) async fn prepare_rewrite_step(
     host: &Host,
@@ -123,21 +173,23 @@ pub(crate) async fn prepare_rewrite_step(
     {
         return None;
     }
-    let parent = host.engine.open_rewrite_source(parent).await.ok()?;
+    let manifest_copy = slot.upload_handle.get_part_manifest();
+    let parent = host.engine.open_rewrite_source(parent, manifest_copy).await.ok()?;
     let first_writer =
         SnapshotOrigin::Session { session: assignment.session.clone(), id: plan.first_id };
     let old_pages = parent.select_pages_stored_before(&first_writer);
     let is_small = progress.is_none() && count_pages(&old_pages) <= min_page_count;
     let mut progress = progress.unwrap_or_else(|| RewriteProgress {
-        supply: start_supply(host, slot, vm),
+        supply: start_supply(host, slot, vm.clone()),
+        prefetch: None,
         max_page_count: min_page_count,
         is_waiting_for_supply: is_small,
         requires_full_capture: false,
     });
+    // The other half is left for the upload.
+    let (start_time, read_timeout) = (host.runtime.now(), plan.target_duration / 2);
     if progress.is_waiting_for_supply {
-        // The first part can start when a write has half of `max_unsaved_age` already.
-        let timeout = if is_small { plan.target_duration / 2 } else { plan.target_duration };
-        host.runtime.timeout(timeout, &mut progress.supply).await.ok();
+        host.runtime.timeout(read_timeout, &mut progress.supply).await.ok();
     }
     // Not later, because the capture must hold the pages that a finished supply has installed.
     (&mut progress.supply).now_or_never();
@@ -147,7 +199,16 @@ pub(crate) async fn prepare_rewrite_step(
     {
         return Some(RewriteStep::Whole(supply));
     }
-    let start_time = host.runtime.now();
+    if progress.prefetch.is_none()
+        && let Some(supply) = Pin::new(&mut progress.supply).output_mut()
+    {
+        let page_count = progress.max_page_count.min(min_page_count * MAX_PREFETCH_FACTOR);
+        progress.prefetch = start_prefetch(host, &*vm, supply, &old_pages, page_count).await;
+    }
+    if let Some(prefetch) = &mut progress.prefetch {
+        let timeout = read_timeout.saturating_sub(host.runtime.now() - start_time);
+        host.runtime.timeout(timeout, prefetch).await.ok();
+    }
     Some(RewriteStep::Part(Box::new(RewritePart {
         progress,
         plan,
@@ -176,7 +237,10 @@ impl RewritePart {
             return Ok((capture, Rewrite::default(), false));
         }
         let old_pages = subtract_pages(&self.old_pages, &info.pages);
-        let mut remaining_count = self.progress.max_page_count;
+        let prefetch = self.progress.prefetch.take_if(|it| matches!(it, MaybeDone::Done(_)));
+        let prefetch = prefetch.and_then(|it| pin!(it).take_output()).unwrap_or_default();
+        let mut remaining_count =
+            self.progress.max_page_count.saturating_sub(count_pages(&prefetch.pages));
         let mut added_pages =
             take_first_pages(intersect_pages(&old_pages, &info.clean_pages), &mut remaining_count);
         let memory_pages = &mut added_pages[Device::Memory as usize];
@@ -186,6 +250,7 @@ impl RewritePart {
 
         let supply = Pin::new(&mut self.progress.supply).output_mut();
         let (mut parts, mut unreadable_pages) = (Vec::new(), PageSets::default());
+        let mut has_readable_missing_pages = false;
         if let Some((supply, pager)) = supply.as_deref().zip(vm.get_pager()) {
             // A page that is missing after the capture has never been written.
             let mut missing_pages =
@@ -193,7 +258,8 @@ impl RewritePart {
             for (source, pages) in &supply.readable_parts {
                 let pages = intersect_pages(pages, &missing_pages);
                 missing_pages = subtract_pages(&missing_pages, &pages);
-                let pages = take_first_pages(pages, &mut remaining_count);
+                has_readable_missing_pages |= count_pages(&pages) > 0;
+                let pages = intersect_pages(&pages, &prefetch.pages);
                 add_pages(&mut added_pages, &pages);
                 parts.push((source.clone(), pages));
             }
@@ -209,8 +275,11 @@ impl RewritePart {
             record_coverage("rewrite_split");
             self.page_counts = Some((count_pages(&info.pages), added_count));
             self.progress.is_waiting_for_supply = supply.is_none() && remaining_count > 0;
-            self.progress.requires_full_capture =
-                supply.is_some() && added_count == 0 && overwritten_pages.is_empty();
+            self.progress.requires_full_capture = supply.is_some()
+                && added_count == 0
+                && overwritten_pages.is_empty()
+                && !has_readable_missing_pages
+                && count_pages(&prefetch.pages) == 0;
         }
         let first_id = self.plan.first_id;
         publish_event(|| CapturedRewritePart {
@@ -222,7 +291,8 @@ impl RewritePart {
         host.observe(slot, Observation::RewritePartCaptured { is_last });
         let mut info = CaptureInfo { clean_pages: PageSets::default(), ..info.clone() };
         add_pages(&mut info.pages, &added_pages);
-        let capture = CompletedCapture { engine: host.engine.clone(), capture, parts, info };
+        let (engine, prefetched_pages) = (host.engine.clone(), prefetch.contents);
+        let capture = CompletedCapture { engine, capture, parts, prefetched_pages, info };
         let rewrite = Rewrite {
             page_source: Some(self.parent.clone()),
             first_writer: Some(self.first_writer.clone()),
