@@ -2,7 +2,7 @@
 
 A model that tested the fixes after 0cb8704b named it: a partition of 75 s cost 62 s of writes.
 
-**Symptom.** In `lifecycle/partition_exceeds_max_unsaved_age`, a host died after 25 s without the coordinators, with a healthy store and a `max_unsaved_age` of 4 s. It lost 25 s of writes, and now loses under 1 s.
+**Symptom.** In `lifecycle/partition_exceeds_max_unsaved_age`, a host died after 25 s without the coordinators, with a healthy store and a `max_unsaved_age` of 4 s. It lost 25 s of writes, and now loses at most 1 s. A Linux guest with an age of 10 s lost 45 s, and now 5 s.
 
 **Cause.** Each checkpoint waits for the record of its predecessor, and a rollback used only recorded snapshots.
 
@@ -49,7 +49,18 @@ The first build of the present design failed 47 of 400 seeds with `object_leaked
 - Each rollback lists the session's objects and reads the marker, so it gets 503 while its coordinator cannot read the store. So does the resume of a session that is dead because its host is lost.
 - One that finds a snapshot also reads its hint and its manifest, and waits for one more segment of the archive.
 
+The reduced scenarios, in one simulated run each (seed 0), before and after:
+
+| Scenario | Uploaded GB | Missed resumes |
+|---|---|---|
+| `heartbeat-partition` | 138.4, 136.4 | 0, 0 |
+| `heartbeat-partition-dead-hosts` | 513.0, 541.1 | 1, 2 |
+| `zone-loss` | 270.2, 269.5 | 31, 33 |
+| `zone-loss-confirmed` | 296.2, 295.9 | 0, 0 |
+
+The cost on a congested store was not measured.
+
 ## Tests
 
 The case, and `qemu/partition_exceeds_max_unsaved_age_of_guest`; `orderings/unreported.rs`; `recovery/replay.rs`. The monitor has two new rules, `cut_off_host_stopped_saving` and `unreported_snapshot_ignored`.
-No write in 300 ordinary seeds of `swarm` was cut off for long enough to test the first. `tests/swarm.rs` therefore adds a long partition to the seeds' plans, where both rules catch their planted bugs within three seeds.
+Only 1 of 500 ordinary seeds of `swarm` cut a write off for long enough to test the first. `tests/swarm.rs` therefore adds a long partition to the seeds' plans, where both rules catch their planted bugs within three seeds. 600 such seeds passed, of which 268 recorded an unreported snapshot.
