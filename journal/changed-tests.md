@@ -93,7 +93,7 @@ The detailed `fleet-roll` with seed 1 measures a `changing_resume_p50_seconds` o
 
 ## Changes after e7ce248b
 
-A model that wrote none of these changes read each, and gave the verdicts. It ran no test. No workload, scenario bound, seed limit or required case changed, and no passing case became an expected failure.
+A model that wrote none of these changes read each up to 11d01147, and gave the verdicts. It ran no test. No workload, scenario bound, seed limit or required case changed, and no passing case became an expected failure.
 
 | Test | Change | Reason | Strictness |
 |---|---|---|---|
@@ -127,7 +127,7 @@ These became weaker. *Stated* marks a limit that the code already had, and the m
 | `architecture.md`, R22; `storage.md`, rewrites | The next snapshot after damage held every page that the VM has | Several `incomplete` parts do. A host's death before the last leaves a snapshot that needs the damaged pack. The last does not read the earlier ones. | Intended, except for that read: writes are now saved meanwhile |
 | `concepts.md`, availability; `storage.md` | A rollback during a store outage took effect when the store returned, and started from `saved_snapshot` | It gets 503 and must be repeated, also in a sealed bucket. It can start from a later snapshot. | Intended: it would otherwise lose the unreported snapshots |
 | `concepts.md`, `e2b.md` | A sandbox in use was saved within `max_unsaved_age` | Only if an upload takes under half of it, which `storage.md` already said | Throttle the guest's writes |
-| `storage.md`, unsaved age | No exception for a VM's disk | *Stated:* a stalled read, an eager guest's stalled write and a rewrite in one upload delay saves | Fix the [known issues](../README.md#possible-losses) |
+| `storage.md`, unsaved age | No exception for a VM's disk | *Stated:* a stalled read, an eager guest's stalled write, a rewrite in one upload and a late archive during a rewrite delay saves | Fix the [known issues](../README.md#possible-losses) |
 | `api.md`, expiry | Any doubt kept a session | *Stated:* not an outage of a router, adapter or load balancer, the refusals of a cut-off replica, or a refused batch beyond 256 | [Heartbeats of adapters](bugs/paused-adapter-deletes-sandbox.md) |
 | `api.md`, expiry | A retention started at `idle`, and a change of its timeout needed no store | It starts up to a timeout later, checkpoints restart it, and an unreachable host URL suspends it. That change gets 503 in a store outage. | Intended: each keeps a session longer |
 | `concepts.md`, fault model | Any step of a wall clock; guest requests on a cut-off host | *Stated:* not a step that hides a hypervisor's pause, nor requests for pages from an unreachable store | Not possible on the host alone |

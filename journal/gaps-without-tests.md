@@ -4,7 +4,7 @@ The authors and testers of the fixes after 0cb8704b named these. Each still need
 
 | Subject | Gap |
 |---|---|
-| Unsaved work | A [read that the disk stalls](bugs/stalled-disk-write-blocks-checkpoints.md) blocks its VM's captures. A VM with a lost page or a damaged manifest is [not saved during its rewrite](bugs/rewrite-exceeds-max-unsaved-age.md). A host stores no unreported snapshot before the switch to rules version 6. |
+| Unsaved work | A [read that the disk stalls](bugs/stalled-disk-write-blocks-checkpoints.md) blocks its VM's captures. A VM with a lost page or a damaged manifest is [not saved during its rewrite](bugs/rewrite-exceeds-max-unsaved-age.md). A host stores no unreported snapshot before the switch to rules version 6, or [while it has grants](bugs/partition-during-rewrite-stops-saves.md) and a part of a rewrite waits for the archive. |
 | Rewrites | The [last part](bugs/rewrite-exceeds-max-unsaved-age.md) only lists the earlier ones, so it clears a `corrupt` verdict about inverted bytes in them. The monitor [excuses that](changed-tests.md#changes-after-e7ce248b). |
 | Expiry | A replica reads [256 refused batches](bugs/refused-batch-evict-deletes-session.md) at a time, and a further one restarts no timeout. |
 | Rolled-back disks | A read can [show the older state](bugs/rolled-back-disks-answer-reads.md), and accept a revoked key, if the hosts that know better are silent and the store is slow. |

@@ -28,7 +28,7 @@ Smaller parts were not tried, since even the read of the manifest took 5.3 s. A 
 
 **Limits.** The last part lists the earlier packs and does not read them, as no rewrite reads its own. So it also clears a `corrupt` verdict about inverted bytes in one of them, until the next read.
 A rewrite that starts while the VM is frozen or migrating, has a lost page, or cannot read its parent's manifest is still one upload, also if the VM serves meanwhile.
-Each part waits for the record of its predecessor, so a host that cannot reach the coordinators saves no more until it can.
+Each part waits for the record of its predecessor, and a host with grants [saves nothing meanwhile](partition-during-rewrite-stops-saves.md) if only the archive is late.
 
 **Tests.** `lifecycle/rewrite_exceeds_max_unsaved_age`; `orderings/rewrite_parts.rs` with `r23_rewrite_suspends_age`; `machines/checkpoints.rs`.
 The VMs of `swarm` are smaller than one part. `cargo test --test swarm -- --ignored` runs 600 seeds that have damage with parts of 1 to 4 pages: all passed, and 75 split a rewrite.
