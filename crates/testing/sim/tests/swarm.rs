@@ -168,3 +168,11 @@ fn host_that_is_cut_off_keeps_saving_and_rollbacks_use_its_snapshots() {
 fn host_that_is_cut_off_breaks_no_rule_in_many_seeds() {
     check_partition_plans(0..600);
 }
+
+/// An expected failure (journal/bugs/monitor-requires-expiry-with-slow-clock.md). Any change of simulated code
+/// changes what the seed does.
+#[test]
+#[should_panic(expected = "session_not_expired")]
+fn seed_with_a_slow_leader_and_a_lost_replica_passes() {
+    assert_eq!(Plan::generate(8_201_995).run(&RunOptions::default()).violations, []);
+}
