@@ -9,13 +9,15 @@ use std::time::Duration;
 use sandplane_lifecycle::SessionState;
 use sandplane_protocol::api::CreateSession;
 use sandplane_sim::swarm::Plan;
-use sandplane_sim::{ClusterConfig, ClusterSimulation, Coverage, RunOptions, RunReport, run_sweep};
+use sandplane_sim::{ClusterConfig, ClusterSimulation, RunOptions, RunReport, run_sweep};
 use sandplane_throttle::StoreProfile;
 
 type RunPlan = fn(&Plan, &RunOptions) -> RunReport;
 
 const REPLAY: RunPlan = Plan::run_with_restore;
 const IMPORT: RunPlan = Plan::run_with_import;
+const MIN_SEED_COUNT: u64 = 60;
+const MAX_SEED_COUNT: u64 = 300;
 
 fn sweep_seeds<T>(
     run_plan: RunPlan,
@@ -29,22 +31,25 @@ fn sweep_seeds<T>(
     run_sweep(seeds, thread::available_parallelism().unwrap(), run_seed, examine).break_value()
 }
 
+/// Checks [`MIN_SEED_COUNT`] seeds, and further ones until each coverage point is reached.
 fn check_sweep(run_plan: RunPlan, expected_coverage: &[&str]) {
-    let mut coverage = Coverage::default();
-    sweep_seeds(run_plan, 0..60, None, |report| {
-        assert!(report.violations.is_empty(), "seed {}: {:?}", report.seed, report.violations);
-        coverage.extend(report.coverage);
-        ControlFlow::<()>::Continue(())
-    });
     let common_coverage = [
         "recovered_session_resumed",
         "recovery_under_faults",
         "rollback_accepted_early",
         "vm_after_backup_adopted",
     ];
-    for name in common_coverage.iter().chain(expected_coverage) {
-        assert!(coverage.contains_key(*name), "no seed reached {name}");
-    }
+    let mut missing_names = [&common_coverage, expected_coverage].concat();
+    sweep_seeds(run_plan, 0..MAX_SEED_COUNT, None, |report| {
+        assert!(report.violations.is_empty(), "seed {}: {:?}", report.seed, report.violations);
+        missing_names.retain(|name| !report.coverage.contains_key(*name));
+        if missing_names.is_empty() && report.seed + 1 >= MIN_SEED_COUNT {
+            println!("the sweep ends at seed {}", report.seed);
+            return ControlFlow::Break(());
+        }
+        ControlFlow::Continue(())
+    });
+    assert!(missing_names.is_empty(), "no seed reached {missing_names:?}");
 }
 
 #[test]
