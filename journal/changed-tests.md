@@ -115,6 +115,7 @@ A model that wrote none of these changes read each up to 11d01147, and gave the 
 | `region/import_blocks_handed_over_id` | Also deletes the cell's records of forks before the import, and asserts that the forks are lost | An import now recovers them, so the creates rightly got 409 | As strict: the same situation, which is that of forks of 0cb8704b, and the same check |
 | `history/check_guests.py`, `data/read_back_reads_collected_packs --pins`, and four cases that are expected to fail | [Restored](test-integrity.md#the-14-tests-that-were-weakened-before-release-0cb8704b) | They had been weakened before 0cb8704b | Stricter |
 | `core/partition_below_lease_freezes_vms`, `recovery/restore_reverts_uncaptured_idle_timeout`, and three cases of `operator` | New options and docstrings | | As strict: the default runs are the same |
+| `core/restart_revives_discarded_writes`, and the two cases of `recovery` that run it | Deletes the hint of an unreported snapshot, if the host has stored one before its crash | The first rollback then rightly kept the write, and the case ended with a setup error: once under load, and in 2 of 2 runs with the crash delayed by 8 s | As strict: the same assertions, and the state of a crash before the hint. No other model has checked this change. |
 | `expected-failures.txt` and `run-all` | Four unchanged cases must now pass. The check of the lists also finds asynchronous `should_panic` tests. | Fixed bugs | Stricter |
 | `.ci/run` | Keeps the logs, and repeats the end of each failed step | | As strict: the same steps and exit code |
 

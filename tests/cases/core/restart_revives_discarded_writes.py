@@ -2,8 +2,9 @@
 """Writes that an accepted rollback has discarded must not return with a later rollback.
 
 Steps: checkpoint "saved". Cut host-1 off from the coordinators, write "dropped", and wait until a background checkpoint
-has stored it, unrecorded. Crash host-1. Accept the rollback, which reads "saved" on host-2. Kill that VM before it is
-saved. Restart all three replicas with their disks intact, and accept the second rollback.
+has stored it, unrecorded. Crash host-1 before it stores that checkpoint's hint, or else delete the hint. Accept the
+rollback, which reads "saved" on host-2. Kill that VM before it is saved. Restart all three replicas with their disks
+intact, and accept the second rollback.
 Expected: the session reads "saved", from the snapshot that GET names.
 With --control the replicas restart one at a time. With --restore a backup is taken and restored instead.
 With --no-puts a backup from before the first rollback is restored, and no PUT of a replica succeeds between the two,
@@ -65,6 +66,9 @@ def check_second_rollback():
     assert wait_until(lambda: set(cluster.list_objects(".manifest")) - manifests, 5), "no background checkpoint"
     first_host.crash_host()
     assert cluster.wait_for_state("s1", ["idle"], 30), "s1 is not idle after host_lost_timeout"
+    # With the hint of an unreported snapshot, the first rollback would keep DROPPED.
+    for hint_path in cluster.list_objects("unreported"):
+        hint_path.unlink()
     if "--no-puts" in sys.argv:
         backup_path = write_backup(cluster)
         accept_rollback_without_puts(cluster, "s1", replica_store_proxy)
