@@ -182,7 +182,7 @@ test("the page shows dead hosts, and the sessions that need a rollback", async (
   await submitInput("#token", cluster.api_token);
   await waitForText("#sessions .rollback b", /^0$/);
   runCli("session checkpoint s1");
-  const { hosts } = JSON.parse(runCli("fleet status --json").toString());
+  const { hosts } = JSON.parse(runCli("fleet hosts --json").toString());
   const { incarnation } = hosts.find((/** @type {{id: string}} */ { id }) => id === host);
 
   await pauseNodes(cluster.hosts, async () => {
