@@ -119,6 +119,12 @@ A model that wrote none of these changes read each up to 11d01147, and gave the 
 | `expected-failures.txt` and `run-all` | Four unchanged cases must now pass. The check of the lists also finds asynchronous `should_panic` tests. | Fixed bugs | Stricter |
 | `.ci/run` | Keeps the logs, and repeats the end of each failed step | | As strict: the same steps and exit code |
 
+One test changed after 11d01147. Another model that did not write the change gave this verdict.
+
+| Test | Change | Reason | Strictness |
+|---|---|---|---|
+| `restore_loses_no_saved_snapshot_and_no_vm` and `import_loses_no_saved_snapshot_and_no_vm` | After their 60 seeds they continue, up to 300, until each coverage point is reached | The import's first 60 seeds no longer reach `fork_snapshot_recovered`; seed 74 does | As strict about violations: the same 60 seeds and each further one must pass, and every point is still required. **Weaker** about how often a point is reached, since its limit is five times as high. Nobody measured whether that point has become rarer. To restore: make more of the import's plans reach it. |
+
 ## Promises that changed after e7ce248b
 
 These became weaker. *Stated* marks a limit that the code already had, and the manual had omitted.

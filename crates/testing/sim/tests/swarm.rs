@@ -176,3 +176,11 @@ fn host_that_is_cut_off_breaks_no_rule_in_many_seeds() {
 fn seed_with_a_slow_leader_and_a_lost_replica_passes() {
     assert_eq!(Plan::generate(8_201_995).run(&RunOptions::default()).violations, []);
 }
+
+/// An expected failure (journal/bugs/removal-record-has-two-contents.md). Any change of simulated code changes
+/// what the seed does.
+#[test]
+#[should_panic(expected = "object_overwritten")]
+fn seed_that_repeats_a_revocation_in_a_new_bucket_passes() {
+    assert_eq!(Plan::generate(8_204_777).run(&RunOptions::default()).violations, []);
+}
