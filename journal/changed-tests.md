@@ -118,6 +118,7 @@ A model that wrote none of these changes read each up to 11d01147, and gave the 
 | `core/restart_revives_discarded_writes`, and the two cases of `recovery` that run it | Deletes the hint of an unreported snapshot, if the host has stored one before its crash | The first rollback then rightly kept the write, and the case ended with a setup error: once under load, and in 2 of 2 runs with the crash delayed by 8 s | As strict: the same assertions, and the state of a crash before the hint. No other model has checked this change. |
 | `expected-failures.txt` and `run-all` | Four unchanged cases must now pass. The check of the lists also finds asynchronous `should_panic` tests. | Fixed bugs | Stricter |
 | `.ci/run` | Keeps the logs, and repeats the end of each failed step | | As strict: the same steps and exit code |
+| `the page shows dead hosts, and the sessions that need a rollback` | Its setup reads the incarnation from `fleet hosts` instead of `fleet status` | At a load of 1,000 a host was `store_unreachable`, so `fleet status` rightly exited with 1 | It no longer requires a fleet without problems at its start, only at its end. No other model has checked this change. |
 
 One test changed after 11d01147. Another model that did not write the change gave this verdict.
 
